@@ -17,4 +17,4 @@ The first guess was that the attestation, or the recovery itself, ends the state
 
 **Tests.** `lost-storage-beside-a-stale-leader` failed 9 of 10 seeds before, and `lost-storage-beside-restarted-controllers` 10 of 10.
 
-The mechanism, this fix and their tests were [reverted](lost-storage-ignores-log-files.md) later.
+The mechanism and this fix were reverted, and have [returned](lost-storage-ignores-log-files.md) with their tests.

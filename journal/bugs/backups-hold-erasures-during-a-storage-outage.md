@@ -16,4 +16,4 @@
 
 **Tests.** The two above, unchanged. `erasure-across-an-interrupted-truncation` no longer waits for the file of backups, which the holder now does not write. It searches the disk of the holder for 10 s after the completion instead.
 
-The mechanism, this fix and their tests were [reverted](lost-storage-ignores-log-files.md) later.
+This fix let linked records return, and was [replaced](lost-storage-ignores-log-files.md) by the second option.

@@ -21,4 +21,4 @@ A running replica had a similar race, found by reading. It read its files, a tru
 
 **Tests.** `erasure-across-an-interrupted-truncation` failed 10 of 10 seeds before. `TestBatchesThatWereReadBeforeATruncationAreNotKept` has the race.
 
-The mechanism, this fix and their tests were [reverted](lost-storage-ignores-log-files.md) later.
+The mechanism and this fix were reverted, and have [returned](lost-storage-ignores-log-files.md) with their tests.

@@ -13,6 +13,6 @@ The first script now holds, and the second in 4 of 4 runs.
 
 **Without any space,** the batch then still blocked every erasure. Now its holder filters it after each failed resend, and acknowledges the tombstones that match nothing in it. `erasure-before-a-resend-on-full-disks` timed out before.
 
-**What is left.** An erasure that matches the batch waits for space, with all later ones, and so does any erasure if the batch has the link rows of drops. The batch may be acknowledged, and its links must reach the log before its records go.
+**An erasure that matched the batch** still waited for space, with all later ones, because the links of the batch had to reach the log before its records went. The holder now [filters the batch and derives its links](lost-storage-ignores-log-files.md), which needs no leader. The removed records count in the response of the batch, but in no drop count: each holder resends the same drops under one ID. `erasure-of-an-overwritten-batch-on-full-disks` timed out before. The scenarios that require the blocker now also make the rewrite of the file fail.
 
 **Tests.** `TestOnlyOverwrittenBatchesUseTheHeadroomOfTheLog` and `TestFailedWriteOfOverwrittenEntriesLeavesNoFile`.

@@ -16,7 +16,6 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/stores/segment/audit"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
@@ -32,16 +31,7 @@ func blockAtStep(i simulator.Injector, step string, isFinished bool, release <-c
 }
 
 // readNewestLayout returns the newest layout on the disk of a storage node.
-func readNewestLayout(i simulator.Injector) *layout.Layout {
-	newest, env := new(layout.Layout), platform.NewSystemEnv()
-	for _, m := range i.ListMachinesWithRole(cluster.RoleStorage) {
-		env.FS = m.Disk
-		if stored := catalog.OpenFollower(env, strings.TrimSuffix(simulator.GetDirectoryPath(datadir.Layout), "/")).Layout(); stored.Version > newest.Version {
-			newest = stored
-		}
-	}
-	return newest
-}
+func readNewestLayout(i simulator.Injector) *layout.Layout { return i.ReadNewestLayout() }
 
 // selectSources returns the storage replicas of a partition without whose nodes each open row shard has a holder, or nil.
 func selectSources(i simulator.Injector, description *client.Cluster) []client.Replica {

@@ -10,10 +10,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
@@ -45,26 +47,60 @@ func requireBlockingLog(i simulator.Injector, holder *simulator.Machine, erasure
 	})
 }
 
-// eraseBesideOverwrittenFile calls injectFault for the only holder of an overwritten naming record, after
-// its log has passed the erasure. The leader refuses the resend until 30 s later. beforeErasure runs once the holder has the file.
-func eraseBesideOverwrittenFile(i simulator.Injector, beforeErasure func(), injectFault func(holder *simulator.Machine)) {
+// overwriteOnFullDisks leaves a naming record as an overwritten entry on holder alone, while the leader has no space for its resend.
+// With hasStoredCommit, a tick has stored the commit before the kill, and the holder has diverged instead.
+func overwriteOnFullDisks(i simulator.Injector) (holder *simulator.Machine, hasStoredCommit bool, ends []func()) {
 	// After the batch or the erasure of a rule change, the new leader truncates its log: that is eraseBeforeSnapshot.
 	i.WaitForRuleChanges()
 	sendLinkedRecord(i)
 	startLeader := rollBackWrite(i, func(leader *simulator.Machine) { sendResentSubjects(i, leader, "linking", [16]byte{1, 2, 3}, 0) })
 	holder, subject := i.Rollback.Leader, getResentSubject(0)
-	// If a tick has stored the commit before the kill, the holder diverges instead.
 	content := readPartitionLog(i, holder)
-	hasStoredCommit := slices.ContainsFunc(content.Entries, func(entry *raftpb.Entry) bool {
+	hasStoredCommit = slices.ContainsFunc(content.Entries, func(entry *raftpb.Entry) bool {
 		return entry.GetIndex() <= content.State.Commit && bytes.Contains(entry.Data, []byte(subject.Value))
 	})
-	var ends []func()
 	for _, m := range i.ListMachinesWithRole(cluster.RoleCollector) {
 		ends = append(ends, simulator.SetFault(m, &m.Faults.IsLow, true))
 	}
 	i.Sleep(8 * time.Second)
 	startLeader()
-	if i.Sleep(10 * time.Second); !hasStoredCommit {
+	i.Sleep(10 * time.Second)
+	return holder, hasStoredCommit, ends
+}
+
+// failRewrite keeps holder from scrubbing its file of overwritten entries.
+func failRewrite(holder *simulator.Machine) (end func()) {
+	return simulator.SetFault(holder, &holder.Faults.FullPathPart, "/"+simulator.OverwrittenFileName)
+}
+
+// eraseOverwrittenBatchOnFullDisks requires the erasure of an overwritten naming record to complete before its resend.
+func eraseOverwrittenBatchOnFullDisks(i simulator.Injector) {
+	holder, hasStoredCommit, ends := overwriteOnFullDisks(i)
+	if hasStoredCommit {
+		simulator.CombineEnds(ends)()
+		ends = nil
+	}
+	subject := getResentSubject(0)
+	erasureID := simulator.RuleChange{Injector: i}.FileErasure(subject)
+	i.RecordErasureRequest(subject.Value)
+	waitForReceipt(i, erasureID)
+	i.AuditCompletion(subject)
+	if !hasStoredCommit && !hasOverwrittenFile(i, holder) {
+		i.Failf("%s has no file %s, expected the batch to wait for space", holder.Name, simulator.OverwrittenFileName)
+	}
+	if paths := listLinkedRecordPaths(i); len(paths) > 0 {
+		i.Failf("the linked record is in %q after the completion", paths)
+	}
+	simulator.CombineEnds(ends)()
+	i.Rollback.StartedAt = time.Now()
+}
+
+// eraseBesideOverwrittenFile calls injectFault for the only holder of an overwritten naming record, after its log has passed the
+// erasure. The holder can neither resend nor scrub the record until 30 s later. beforeErasure runs once the holder has the file.
+func eraseBesideOverwrittenFile(i simulator.Injector, beforeErasure func(), injectFault func(holder *simulator.Machine)) {
+	holder, hasStoredCommit, ends := overwriteOnFullDisks(i)
+	subject := getResentSubject(0)
+	if ends = append(ends, failRewrite(holder)); !hasStoredCommit {
 		beforeErasure()
 	}
 	erasureID := simulator.RuleChange{Injector: i}.FileErasure(subject)
@@ -82,8 +118,13 @@ func eraseBesideOverwrittenFile(i simulator.Injector, beforeErasure func(), inje
 	simulator.CombineEnds(ends)()
 	i.Rollback.StartedAt = time.Now()
 	waitForReceipt(i, erasureID)
-	if i.AuditCompletion(subject); hasOverwrittenFile(i, holder) {
-		i.Failf("the erasure has completed while %s has the file %s", holder.Name, simulator.OverwrittenFileName)
+	i.AuditCompletion(subject)
+	if hasText(i, holder, datadir.Log, subject.Value) {
+		i.Failf("the erasure has completed while a log file of %s has the subject", holder.Name)
+	}
+	// The scrub can precede the resend, which is repeated every second.
+	if i.Sleep(5 * time.Second); hasOverwrittenFile(i, holder) {
+		i.Failf("%s has the file %s after the completion, expected its resend", holder.Name, simulator.OverwrittenFileName)
 	}
 }
 
@@ -138,6 +179,7 @@ func eraseBeforeSnapshot(i simulator.Injector) {
 	i.Sleep(8 * time.Second)
 	startLeader()
 	i.Sleep(10 * time.Second)
+	ends = append(ends, failRewrite(holder))
 	erasureID := simulator.RuleChange{Injector: i}.FileErasure(subject)
 	i.RecordErasureRequest(subject.Value)
 	for range 2 {
@@ -157,10 +199,56 @@ func eraseBeforeSnapshot(i simulator.Injector) {
 	requireNoRecords(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
 }
 
+// eraseAcrossInterruptedTruncation kills a follower between the checkpoint that passes an erasure and the removal of the
+// log file with the subject. It then reaches no storage replica, so it keeps the batches of that file.
+func eraseAcrossInterruptedTruncation(i simulator.Injector) {
+	// The erasure of a rule change would truncate the log.
+	i.Sleep(5 * time.Second)
+	i.WaitForRuleChanges()
+	i.Sleep(15 * time.Second)
+	leader, holder := findLogMachines(i)
+	// The next truncation is then a whole interval away.
+	newBatchSeries(i).sendNewBatches(1)
+	i.Sleep(15 * time.Second)
+	var ends []func()
+	for _, storage := range i.ListMachinesWithRole(cluster.RoleStorage) {
+		ends = append(ends, i.BlockLink(holder.Name, storage.Name))
+	}
+	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
+		i.Failf("the batch fails: %v", err)
+	}
+	// A cut closes the log file.
+	i.Sleep(3 * time.Second)
+	files := i.Disks.ListDurableFiles(holder.Disk)[0]
+	index := slices.IndexFunc(files, func(file simdisk.DurableFile) bool {
+		return path.Base(path.Dir(file.Path)) == partition.LogDirectoryName && bytes.Contains(file.Data, []byte(attemptSubject.Value))
+	})
+	if index < 0 {
+		i.Failf("no log file of %s has the batch", holder.Name)
+		return
+	}
+	ends = append(ends, i.KillAtChange(holder, files[index].Path))
+	erasureID := simulator.RuleChange{Injector: i}.FileErasure(attemptSubject)
+	waitForReceipt(i, erasureID)
+	i.AuditCompletion(attemptSubject)
+	// The holder writes its backups once its calls of storage have timed out.
+	for range 20 {
+		if i.Sleep(500 * time.Millisecond); hasText(i, holder, datadir.Log, attemptSubject.Value) {
+			i.Failf("the erased subject has returned to the disk of %s", holder.Name)
+		}
+	}
+	simulator.CombineEnds(ends)()
+}
+
 func init() {
+	scenarios["erasure-across-an-interrupted-truncation"] = simulator.Scenario{
+		HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: eraseAcrossInterruptedTruncation,
+		Configure: func(c *config.Config) { configureOnePartition(c); c.RegroupInterval = 0 },
+	}
 	for name, run := range map[string]func(simulator.Injector){
-		"erasure-before-a-resend-on-full-disks":   eraseOtherSubjectBeforeResend,
-		"erasure-before-a-snapshot-on-full-disks": eraseBeforeSnapshot,
+		"erasure-of-an-overwritten-batch-on-full-disks": eraseOverwrittenBatchOnFullDisks,
+		"erasure-before-a-resend-on-full-disks":         eraseOtherSubjectBeforeResend,
+		"erasure-before-a-snapshot-on-full-disks":       eraseBeforeSnapshot,
 		"erasure-across-a-restart-before-a-resend": func(i simulator.Injector) {
 			eraseAcrossFault(i, func(holder *simulator.Machine) { simulator.CutPower([]*simulator.Machine{holder})() })
 		},

@@ -15,13 +15,7 @@ var intermittentIssues = []struct {
 	name           string
 	scenarioNames  []string
 	failurePattern *regexp.Regexp
-}{
-	{
-		"after the loss of every row shard, recover does not return the run of a failed round",
-		[]string{"last-copy-in-a-failed-first-round"},
-		regexp.MustCompile(`(?m)FAILURE: count is 0, expected 400$`),
-	},
-}
+}{}
 
 // expectKnownIssue skips t if events, the log of a failed run of scenarioName, shows one of intermittentIssues and no other failure.
 func expectKnownIssue(t *testing.T, scenarioName, events string) {

@@ -23,6 +23,6 @@ func (n *node) reportShards() *catalog.NodeReport {
 	reserveBytes := n.disk.ReserveBytes()
 	return &catalog.NodeReport{
 		LayoutVersion: n.layouts.Layout().Version, FreeBytes: n.disk.AvailableBytes() - reserveBytes, CapacityBytes: n.disk.TotalBytes() - reserveBytes,
-		Shards: n.shards.ListReports(),
+		Shards: n.shards.ListReports(), HasFailedRun: n.shards.HasFailedRun(),
 	}
 }

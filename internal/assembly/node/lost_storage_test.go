@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -14,7 +13,6 @@ import (
 
 // "c" stops with a batch in its log. The other logs drop it once storage has it, and both storage disks are then destroyed.
 func TestRecoveryOfStorageReturnsTheBatchesOfAStoppedLog(t *testing.T) {
-	var violation error
 	runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
 		collectorRoles, storageRoles := []cluster.Role{cluster.RoleController, cluster.RoleCollector, cluster.RoleQuery}, []cluster.Role{cluster.RoleStorage}
 		nodes, lostHosts := map[string]*separateNode{}, []string{"d", "e"}
@@ -54,8 +52,7 @@ func TestRecoveryOfStorageReturnsTheBatchesOfAStoppedLog(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		response, err := c.admin.Count(t.Context(), client.CountRequest{QueryRequest: client.QueryRequest{Selection: client.Selection{Signal: "logs"}}})
 		if require.NoError(t, err); response.Count != 1 {
-			violation = fmt.Errorf("the batch is stored %d times, expected once", response.Count)
+			t.Errorf("the batch is stored %d times, expected once", response.Count)
 		}
 	})
-	require.ExpectFailure(t, "after the loss of both storage replicas, recover reads no log of a collector", violation)
 }

@@ -15,6 +15,12 @@ func (n *node) newResender() recovery.Resender {
 	return recovery.Resender{
 		View: n.agent, Router: n.router, Transport: n.transport,
 		CommitLinkTombstones: n.erasures.CommitResentLinkTombstones, ReportErasedLinks: n.erasures.ReportErasedLinks,
+		GetRestorer: func() *recovery.Restorer {
+			if !n.isStarted.Load() {
+				return nil
+			}
+			return n.newRestorer()
+		},
 	}
 }
 

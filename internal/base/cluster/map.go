@@ -163,6 +163,8 @@ type Partition struct {
 	LostBatches []OffsetRange `json:"lost_batches,omitempty"`
 	// PartlyLostBatches holds, for each loss, the offsets that may have lost some of their records. It only grows.
 	PartlyLostBatches []OffsetRange `json:"partly_lost_batches,omitempty"`
+	// TotalLossThrough ends the last element of PartlyLostBatches that has left no row shard, but the run of a failed round.
+	TotalLossThrough logpos.Offset `json:"total_loss_through,omitzero" gate:"the return of a failed run"`
 	// AcceptedDamage holds the Damage.ID of each loss that the last recovery has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }
@@ -184,6 +186,9 @@ type RecoveredLogSuffix struct {
 
 // DiversionGate is the gate of bindings, and of all that concerns them.
 var DiversionGate = version.NewGate("the diversion of a batch", 3)
+
+// ReturnedRowsGate is the gate of the rows that a failed run or a log supplies after the loss of a shard.
+var ReturnedRowsGate = version.NewGate("the return of a failed run", 3)
 
 // SeedThroughGate is the gate of RecoveredLogSuffix.SeedThrough and the fields after it, and of ReplicaReport.IsFollowerOfLastTerm.
 var SeedThroughGate = version.NewGate("the end of a recovered log", 3)

@@ -32,6 +32,8 @@ type NodeReport struct {
 	FreeBytes     int64                `json:"free_bytes"`
 	CapacityBytes int64                `json:"capacity_bytes"`
 	Shards        []layout.ShardReport `json:"shards,omitempty"`
+	// HasFailedRun is set while the node keeps the run of a failed round, whose rows a later round has taken.
+	HasFailedRun bool `json:"has_failed_run,omitzero" gate:"the return of a failed run"`
 }
 
 // Node is the state of one storage node.

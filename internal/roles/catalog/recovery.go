@@ -73,6 +73,16 @@ func LosesLastRows(before *layout.Layout, losses []ShardLoss) (losesRows bool) {
 	return losesRows
 }
 
+// HasFailedRun reports whether a node has NodeReport.HasFailedRun.
+func HasFailedRun(input Input) bool {
+	for _, node := range input.Nodes {
+		if node.Report != nil && node.Report.HasFailedRun {
+			return true
+		}
+	}
+	return false
+}
+
 // FindSilentNode returns a storage node that is down and not attested, or nil. It keeps
 // the shards that were replaced in its absence, although the layout no longer names it, also if another directory has taken its name.
 func FindSilentNode(input Input) *cluster.Node {

@@ -213,7 +213,7 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			return nil
 		}
 		if slices.ContainsFunc(shardLosses, func(loss catalog.ShardLoss) bool { return loss.ID.Kind == layout.RowShard }) {
-			d.setPlan(placement.AddShardLoss(input, plan, catalog.LosesLastRows(&input.Layout, shardLosses)))
+			d.setPlan(placement.AddShardLoss(input, plan, catalog.LosesLastRows(&input.Layout, shardLosses), catalog.HasFailedRun(layoutInput)))
 		} else if err == nil {
 			d.setPlan(plan)
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/security"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/clusterclock"
@@ -53,7 +54,7 @@ func runWithLeaderlessReplica(t *testing.T, completed, floor watermark.Stamp, te
 
 	view := leaderlessView{completed: completed}
 	host := newHost(env, Config{
-		View: view, Router: routing.NewRouter(view), Raft: raftHost, Stores: stores, Tombstones: tombstones, Clock: clusterclock.New(0), ReportSoon: func() {},
+		View: view, Layouts: new(layout.Publisher), Router: routing.NewRouter(view), Raft: raftHost, Stores: stores, Tombstones: tombstones, Clock: clusterclock.New(0), ReportSoon: func() {},
 	}, database)
 	host.failedProbes.Store(&failedProbeCounts{})
 	r, err := host.openReplica(&cluster.Partition{}, cluster.Replica{Epoch: 1, MinWatermark: floor}, "/replica")

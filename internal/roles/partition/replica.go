@@ -75,7 +75,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		return nil, err
 	}
 	r := h.newReplica(partition, registration.Epoch, table, tableThrough, segments)
-	r.overwrites, err = recovery.OpenOverwriteRepair(r.log, directory, h.Resender)
+	r.overwrites, err = recovery.OpenOverwriteRepair(r.log, directory, segments, h.Resender)
 	r.comparer = recovery.NewComparer(r.log, r.table, r.overwrites)
 	r.divergence = recovery.NewDivergenceRepair(r.comparer, segments, h.Resender)
 	initial := state.NewInitial(partition)
@@ -104,6 +104,9 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 		err = r.overwrites.KeepReplacedEntries(partition, groupConfig.Directory)
 	}
 	if err == nil {
+		_ = r.overwrites.KeepLoggedBatches(groupConfig.Directory) // StartGroup reports unreadable files.
+	}
+	if err == nil {
 		r.log.Group, err = h.Raft.StartGroup(groupConfig)
 	}
 	if err != nil {
@@ -130,11 +133,12 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	r.log.Mutex.Lock()
 	// The group is running, and reports its entries before a snapshot replaces them and the checkpoint. So this order misses none.
 	if r.reportedStamp = r.log.Checkpoint.Erased; r.overwrites.HasEntries() {
-		// The checkpoint may have passed erasures that were waiting for those entries.
+		// The checkpoint may have passed erasures that were waiting for those entries, or for the removal of their log files.
 		r.reportedStamp = r.reportedStamp.Min(registration.MinWatermark.Max(h.View.Completed()))
 	}
 	r.log.Mutex.Unlock()
 	r.startWorkers()
+	r.workers.Go(func() { r.overwrites.RunStorageWatch(groupConfig.Directory) })
 	return r, nil
 }
 

@@ -196,7 +196,8 @@ func addInitialTails(partition *cluster.Partition, logStart, storageThrough logp
 }
 
 // AddShardLoss returns plan, which may be empty, with the loss of any part of the regrouped batches, or with isTotal of all.
-func AddShardLoss(input Input, plan Plan, isTotal bool) Plan {
+// With hasFailedRun a part of any batch can still return, so that its retry must not be stored whole.
+func AddShardLoss(input Input, plan Plan, isTotal, hasFailedRun bool) Plan {
 	p := newPlanner(input)
 	p.NextEpoch, p.slots = max(p.NextEpoch, plan.NextEpoch), plan.Slots
 	for _, changed := range plan.Partitions {
@@ -206,6 +207,9 @@ func AddShardLoss(input Input, plan Plan, isTotal bool) Plan {
 		partition := &p.partitions[index]
 		switch regrouped := (cluster.OffsetRange{Through: p.Layout.GetFrontier(partition.ID)}); {
 		case regrouped.Through == 0:
+		case isTotal && hasFailedRun:
+			p.addPartlyLostBatches(partition, regrouped)
+			partition.TotalLossThrough = regrouped.Through
 		case isTotal:
 			p.addLostBatches(partition, regrouped)
 		default:

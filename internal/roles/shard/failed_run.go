@@ -21,14 +21,36 @@ type ReturnRowsFunc func(ctx context.Context, forEachRow func(visit func(*record
 // SetReturnRows lets h delete the runs of failed rounds that may be the last copy of their rows.
 func (h *Host) SetReturnRows(returnRows ReturnRowsFunc) { h.returnRows.Store(&returnRows) }
 
+// findFailedRound returns the round of the uncommitted run of held, and whether a later window has its rows.
+func findFailedRound(current *layout.Layout, held *localShard) (round layout.Round, isFailed bool) {
+	_, attempt := held.chain.ListSegments()
+	round, own := layout.Round(attempt), current.FindWindow(held.id.Window)
+	// The oldest window expires at once if all its rounds have failed, while their rows are in the next one.
+	return round, held.id.Kind == layout.RowShard && round > current.GetLastExpiredRound() && (own == nil || round > own.Through) && round < current.Committed
+}
+
+// HasFailedRun returns catalog.NodeReport.HasFailedRun.
+func (h *Host) HasFailedRun() bool {
+	if !cluster.ReturnedRowsGate.IsOpen(h.config.View.Map().ClusterVersion) {
+		return false
+	}
+	current := h.config.Layouts.Layout()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, held := range h.scheduled {
+		if _, isFailed := findFailedRound(current, held); isFailed {
+			return true
+		}
+	}
+	return false
+}
+
 // releaseFailedRun returns nil once the run of a failed round in held, if any, may be deleted. A later
 // round has put its rows into another window. If a recovery has given up a shard of that, the run supplies them again.
 func (h *Host) releaseFailedRun(ctx context.Context, held *localShard) error {
 	current := h.config.Layouts.Layout()
-	_, attempt := held.chain.ListSegments()
-	round, own := layout.Round(attempt), current.FindWindow(held.id.Window)
-	// The oldest window expires at once if all its rounds have failed, while their rows are in the next one.
-	if held.id.Kind != layout.RowShard || round <= current.GetLastExpiredRound() || own != nil && round <= own.Through || round >= current.Committed {
+	round, isFailed := findFailedRound(current, held)
+	if !isFailed {
 		return nil
 	}
 	successors := slices.DeleteFunc(slices.Clone(current.Windows), func(window *layout.Window) bool { return window.IsEmpty() || window.Through <= round })

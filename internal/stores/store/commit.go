@@ -151,7 +151,7 @@ var errSuperseded = status.Errorf(status.OutOfRange, "the segments of the store 
 // publishFiles turns pendingFiles, which are durable, into segments of chain and passes them to
 // installLocked. It fails unless isCurrentLocked, which runs first, returns true.
 func (c *committer) publishFiles(ctx context.Context, chain *Chain, pendingFiles []*pendingFile, isCurrentLocked func() bool, installLocked func(...*entry)) error {
-	if err := c.set.storeDerivedLinks(); err != nil {
+	if err := c.set.StoreDerivedLinks(); err != nil {
 		return err
 	}
 	if err := c.lock.Acquire(ctx, 1); err != nil {

@@ -29,8 +29,44 @@ func (m *Manager) ScanDerivedLinks(traces []record.TraceDigest, visit func(rows 
 	return nil
 }
 
-// storeDerivedLinks must precede each write that makes the removal of a record durable.
-func (s *Set) storeDerivedLinks() error { return s.derivedLinks.Flush(s.ctx) }
+// DeriveLinks queues the links of what view erases in rows, which are records and link rows that no discovery reads.
+// findOwners returns the owners that the link rows of a trace would have there. StoreDerivedLinks must precede the removal.
+func (s *Set) DeriveLinks(view *tombstone.View, rows []record.Row, findOwners func(record.TraceDigest) []record.Owner) error {
+	recorder := &removalRecorder{set: s, findUnstoredOwners: findOwners}
+	for _, row := range rows {
+		if row.Signal == record.Links {
+			if err := s.deriveLinksOfOwners(view, row); err != nil {
+				return err
+			}
+			continue
+		}
+		sequence, err := findErasure(view, &row)
+		if err == nil && sequence != 0 {
+			err = recorder.addDerivedLinks(view, &row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deriveLinksOfOwners queues a link for each owner of the link row that view erases.
+func (s *Set) deriveLinksOfOwners(view *tombstone.View, row record.Row) error {
+	storedOwners := row.Owners
+	row.Owners = nil
+	for _, owner := range storedOwners {
+		if sequence, isErased, err := view.Lookup(owner.Digest); err != nil {
+			return err
+		} else if isErased {
+			row.Owners = append(row.Owners, link.NewPendingMarker(owner.Key, sequence))
+		}
+	}
+	return s.derivedLinks.AddEditedLinkRow(view, &row, storedOwners)
+}
+
+// StoreDerivedLinks must precede each write that makes the removal of a record durable.
+func (s *Set) StoreDerivedLinks() error { return s.derivedLinks.Flush(s.ctx) }
 
 // scanPartitionLinks is derivedlink.QueueConfig.ScanLinkRows.
 func (s *Set) scanPartitionLinks(traces []record.TraceDigest, visit func(*record.Row)) error {

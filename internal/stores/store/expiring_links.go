@@ -58,7 +58,7 @@ func (c *Chain) RetainExpiringLinks(ctx context.Context, through logpos.Offset, 
 	if queueError != nil && ctx.Err() == nil {
 		s.derivedLinks.AddLoss()
 	}
-	if err := errors.Join(queueError, s.storeDerivedLinks()); err != nil && ctx.Err() == nil {
+	if err := errors.Join(queueError, s.StoreDerivedLinks()); err != nil && ctx.Err() == nil {
 		s.env.Logger.Error("records from before a rule change expire without all of their links", "directory", s.directory.Path, "shard", c.name, "error", err)
 	}
 	return ctx.Err()
@@ -114,7 +114,7 @@ func (c *Chain) queueExpiringLinks(ctx, lookupContext context.Context, through l
 				return ctx.Err()
 			}
 			if queueError = expiring.queueNeededLinks(ctx, lookupContext); queueError == nil {
-				queueError = s.storeDerivedLinks() // That frees their memory.
+				queueError = s.StoreDerivedLinks() // That frees their memory.
 			}
 			return queueError
 		})

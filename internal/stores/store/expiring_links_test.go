@@ -230,7 +230,7 @@ func TestUnreportedLinkLossLimitsTheWatermarkAndSurvivesAPowerLoss(t *testing.T)
 	counter.isUnavailable = true
 	runAfterAliasedExpiry(t, counter, 0, func(t *testing.T, f *fixture) {
 		f.derivedLinks.AddLoss()
-		require.NoError(t, f.storeDerivedLinks())
+		require.NoError(t, f.StoreDerivedLinks())
 		available := new(recordingLinkLedger)
 		if f.requireAcknowledgementAfterRestart(Config{Links: available}); available.lossCount.Load() != 1 {
 			t.Errorf("the ledger has %d losses, expected 1", available.lossCount.Load())

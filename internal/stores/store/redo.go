@@ -52,7 +52,7 @@ func (s *scrubber) flushRedo(ctx context.Context) error {
 	}
 	writtenBytes := s.set.manager.metrics.writtenBytes.WithLabelValues(operationScrub)
 	if !batch.isLogged {
-		if err := s.set.storeDerivedLinks(); err != nil {
+		if err := s.set.StoreDerivedLinks(); err != nil {
 			return err
 		}
 		if err := s.set.locator.removeRunsLackingMarkers(batch); err != nil {

@@ -148,6 +148,6 @@ func (s *Snapshot) SplitRows(splitter *split.Splitter, attempt uint64, partition
 		if err := splitter.AddFile(input); err != nil {
 			return err
 		}
-		return s.chain.set.storeDerivedLinks()
+		return s.chain.set.StoreDerivedLinks()
 	})
 }

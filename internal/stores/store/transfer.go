@@ -75,7 +75,7 @@ func (c *Chain) sendRows(ctx context.Context, w io.Writer, view *tombstone.View,
 	if err := c.addReindexedRows(ctx, writer, &c.set.removals, view, metadata.Offsets, forEachRow, nil); err != nil {
 		return err
 	}
-	if err := c.set.storeDerivedLinks(); err != nil {
+	if err := c.set.StoreDerivedLinks(); err != nil {
 		return err
 	}
 	return writer.Finish(metadata)

@@ -136,6 +136,12 @@ func (i Injector) stopAtCall(target *Machine) (end func()) {
 	return SetFault(target, &target.Faults.stopCountdown, 1+i.Random.IntN(40))
 }
 
+// KillAtChange kills the node just before its next call that changes or removes the file at path.
+func (Injector) KillAtChange(target *Machine, path string) (end func()) {
+	target.Update(func() { target.Faults.stopDirectory, target.Faults.stopMode = path, StopKill })
+	return SetFault(target, &target.Faults.stopCountdown, 1)
+}
+
 // ShutDown stops the node as SIGTERM does.
 func (Injector) ShutDown(target *Machine) (end func()) {
 	target.Update(func() {

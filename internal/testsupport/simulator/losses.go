@@ -28,6 +28,8 @@ type lossList struct {
 	ShardPositions map[string]bool
 	// hasLostLinkRow is nil unless a recovery has reported lost links.
 	hasLostLinkRow func(trace int) bool
+	// hasLostLinkShard is nil like hasLostLinkRow. It is also true for a trace that had no row in its lost link shard.
+	hasLostLinkShard func(trace int) bool
 	// hasLostStorage lists the partitions of which a storage replica was destroyed or damaged.
 	hasLostStorage   map[uint32]bool
 	removedLogStarts []uint64
@@ -108,7 +110,7 @@ func (s *simulation) ListLosses(description *client.Cluster) (losses lossList) {
 	if slices.ContainsFunc(losses.Recoveries, func(recovery client.Recovery) bool {
 		return slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.LinksLost })
 	}) {
-		losses.hasLostLinkRow = s.findDestroyedLinkRows()
+		losses.hasLostLinkRow, losses.hasLostLinkShard = s.findDestroyedLinkRows(), s.findLostLinkShards()
 	}
 	return losses
 }
@@ -182,9 +184,14 @@ func (l lossList) followsLostLog(ingestID, position string) bool {
 	})
 }
 
+// isInLostStorage reports whether offset is in the range that recovery has given up with both storage replicas.
+func isInLostStorage(recovery client.Recovery, offset uint64) bool {
+	return recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough
+}
+
 // isInLostSegment reports whether offset is in a range that recovery has given up as missing or damaged.
 func isInLostSegment(recovery client.Recovery, offset uint64) bool {
-	return recovery.LostThrough != nil && recovery.LostAfter < offset && offset <= *recovery.LostThrough ||
+	return isInLostStorage(recovery, offset) ||
 		slices.ContainsFunc(recovery.DamagedRanges, func(damaged client.DamagedRange) bool { return damaged.After < offset && offset <= damaged.Through })
 }
 
@@ -224,10 +231,10 @@ func (l lossList) mayForgetAnswer(history *verify.History, recoveredAt time.Time
 func (l lossList) mayBeLost(position string) bool {
 	return l.isInLostShard(position) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
 		readable := l.readable[getRecoveryKey(recovery)]
-		if isInLostLog(recovery, offset) && !readable.logs.positions[position] && !readable.shards.positions[position] || isInLostSegment(recovery, offset) {
-			return !readable.storage.positions[position] && (recovery.MayBeLostAfter == nil || !readable.spills.positions[position])
+		if isInLostLog(recovery, offset) || isInLostStorage(recovery, offset) {
+			return !readable.logs.positions[position] && !readable.storage.positions[position] && !readable.shards.positions[position]
 		}
-		return false
+		return isInLostSegment(recovery, offset) && !readable.storage.positions[position] && (recovery.MayBeLostAfter == nil || !readable.spills.positions[position])
 	})
 }
 

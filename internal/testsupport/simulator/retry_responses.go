@@ -102,7 +102,7 @@ func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt veri
 			id := verify.RecordID(retry.Batch*recordIDsPerBatch + ordinal)
 			outcome, relations := outcomes[id], getContext(history, id)
 			// A restoration cannot know whether a lost link shard of the trace had a row of it.
-			mayLackLinks := history.MayHaveLostLinks(id, outcome.SentAt) || l.hasLostLinkRow != nil && outcome.SentAt < recoveredAt
+			mayLackLinks := history.MayHaveLostLinks(id, outcome.SentAt) || l.mayRouteToLostLinks(relations.Trace) && outcome.SentAt < recoveredAt
 			// An arrival time has whole seconds.
 			mayBeErased := relations.Trace != 0 && (mayBeLinked(id) || retry.RejectedCount > 0 || mayLackLinks ||
 				retry.End-outcome.SentAt+time.Second >= history.LinkHorizon/12)

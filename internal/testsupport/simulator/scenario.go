@@ -26,6 +26,8 @@ type Scenario struct {
 	HasLargeClusterRounds bool
 	// HasSmallTasks gives every seed a shard for each row of a round, up to the limit for its nodes, and a backlog.
 	HasSmallTasks bool
+	// HasFixedRules omits the rule changes of the workload, after which a filing needs storage.
+	HasFixedRules bool
 	// HasCongestion makes changing collectors divert their batches while the clients run.
 	HasCongestion bool
 	// StartsAtBaseline makes each machine support only version.Baseline, until its IsUpgraded is set.

@@ -71,6 +71,14 @@ func (l lossList) needsResend(position string) bool {
 	})
 }
 
+// isOnlyInLogs reports whether the batch at position was in a lost shard, and a surviving log had it at each loss of shards.
+func (l lossList) isOnlyInLogs(position string) bool {
+	return l.isInLostShard(position) && !slices.ContainsFunc(l.Recoveries, func(recovery client.Recovery) bool {
+		hasDamage := slices.ContainsFunc(recovery.WindowLosses, func(loss client.WindowLoss) bool { return loss.MaxDamagedRecordCount > 0 })
+		return len(recovery.WindowLosses) > 0 && (hasDamage || !l.readable[getRecoveryKey(recovery)].logs.positions[position])
+	})
+}
+
 // selectRecord returns l as if each batch had only the record id.
 func (l lossList) selectRecord(id verify.RecordID, position string) lossList {
 	l.readable = maps.Clone(l.readable)
@@ -88,10 +96,18 @@ func (l lossList) selectRecord(id verify.RecordID, position string) lossList {
 func (l lossList) checkSurvivingRecords(history *verify.History, acknowledged map[int64]string, recoveredAt verify.Instant, retention time.Duration) (requiredCount int, _ error) {
 	lastReadAt, end := listLastReads(history)
 	outcomes := verify.ListOutcomes(history)
+	mayBeLinked := findPossiblyLinkedRecords(history, outcomes)
 	for _, number := range slices.Sorted(maps.Keys(acknowledged)) {
 		id, position := verify.RecordID(number), acknowledged[number]
 		outcome, isKnown := outcomes[id]
-		if !isKnown || !l.mayBeLost(position) && !l.needsResend(position) || l.selectRecord(id, position).mayBeLost(position) || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
+		if !isKnown || !l.mayBeLost(position) && !l.needsResend(position) {
+			continue
+		}
+		// A log returns no record that an erasure may have removed from a shard. An arrival time has whole seconds.
+		trace, isOld := getContext(history, id).Trace, recoveredAt-outcome.SentAt+time.Second >= history.LinkHorizon/12
+		mayBeOmitted := trace != 0 && (isOld || mayBeLinked(id) || !l.isDeclaredLost(position) && l.mayRouteToLostLinks(trace))
+		selected := l.selectRecord(id, position)
+		if selected.mayBeLost(position) && (mayBeOmitted || !selected.isOnlyInLogs(position)) || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
 			continue
 		}
 		if requiredCount++; lastReadAt[id] < recoveredAt {

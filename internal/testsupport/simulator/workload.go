@@ -42,7 +42,7 @@ func (i Injector) runWorkload() {
 	recorder, err := verify.NewRecorder(verify.Config{
 		Name: recorderName, Seed: i.Seed, URLs: urls, HTTPClient: i.HTTPClient,
 		BatchRate: Pick(i.Random, 0.5, 3, 3, 8), ReadRate: 3, ErasureRate: Pick(i.Random, 0.15, 0.5), ExportRate: 0.1,
-		HasOtherParty: i.Seed%4 != 0, HasMalformedRecords: i.scenario.Run == nil, HasSlowExports: i.scenario.Run == nil,
+		HasOtherParty: i.Seed%4 != 0 && !i.scenario.HasFixedRules, HasMalformedRecords: i.scenario.Run == nil, HasSlowExports: i.scenario.Run == nil,
 		LinkHorizon: i.Config.LinkHorizon, SubjectsPerAlias: subjectsPerAlias,
 		OnCompleted: func(subject client.Subject) { i.AuditCompletion(inspect.Subject(subject)) },
 	})
@@ -66,7 +66,7 @@ func (i Injector) runWorkload() {
 	if i.divertsBatches() {
 		clients.Go(func() { i.NewInjector(131).congestCollectors(clientCtx) })
 	}
-	if changeCount := i.Random.IntN(3); changeCount > 0 {
+	if changeCount := i.Random.IntN(3); changeCount > 0 && !i.scenario.HasFixedRules {
 		i.ruleChanges.Go(func() { i.NewInjector(100).changeRules(changeCount) })
 	}
 	// Clients continue through a long operation, but not up to its liveness timeout.

@@ -61,6 +61,9 @@ func (b *Linked) FillLinkRows(digester link.Digester, arrivalSeconds uint64, dro
 	return err
 }
 
+// GetLinkRows returns the result of FillLinkRows, which aliases b.
+func (b *Linked) GetLinkRows() []record.Row { return b.linkRows }
+
 // AddToBuilder adds the rows and the link rows of b as those of the entry at offset.
 func (b *Linked) AddToBuilder(builder *build.Builder, offset logpos.Offset) {
 	for ordinal := range b.Batch.Rows {

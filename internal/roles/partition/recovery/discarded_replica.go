@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -147,5 +148,5 @@ func (d *DiscardedReplica) resendSpilledBatch(ctx context.Context, recovered rec
 	if batch.Record == nil && !isAbsent || batch.Record != nil && hasExpired(d.Log, batch.Record) {
 		return nil
 	}
-	return d.Resender.Resend(ctx, batch)
+	return d.Resender.resendCopy(ctx, d.Log, batch, cmp.Or(batch.Record, &idempotency.Record{}).ArrivalSeconds)
 }

@@ -1,12 +1,16 @@
 package recovery
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/catalog"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
@@ -50,4 +54,39 @@ func (a LostArrival) MayBeErased(view *tombstone.View, row *record.Row) (bool, e
 		return view.MayHaveRemoved(row)
 	}
 	return view.MayHaveRemovedWithoutOwners(row)
+}
+
+// omitErasedByOwner returns rows, a copy from log of a batch that a round may have stored, without those that an erasure may have
+// removed there by their owner. No link tombstone expires before log has applied it.
+func omitErasedByOwner(log *raftlog.Log, rows []record.Row, arrivalSeconds uint64) (_ []record.Row, err error) {
+	arrival := NewLostArrival(log.View.Map(), &idempotency.Record{ArrivalSeconds: arrivalSeconds}, time.Duration(log.GetArrivalSeconds())*time.Second)
+	arrival.mayHaveOwners, arrival.mayLackTombstones = true, false
+	view := log.Tombstones.View()
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row record.Row) bool {
+		mayBeErased, lookupError := arrival.MayBeErased(view, &row)
+		err = cmp.Or(err, lookupError)
+		return mayBeErased
+	})
+	return rows, err
+}
+
+// resendCopy is Resend for batch, a copy in log from arrivalSeconds. Its response counts the records that it omits as erased.
+func (r Resender) resendCopy(ctx context.Context, log *raftlog.Log, batch *protocol.LostBatch, arrivalSeconds uint64) error {
+	partition := log.GetPlacement()
+	// The loss of every row shard starts at the offset 0, as does that of storage before the first round.
+	if !slices.ContainsFunc(partition.LostBatches, func(lost cluster.OffsetRange) bool {
+		return lost.After == 0 && lost.Through != partition.LostThrough && lost.Contains(batch.Offset)
+	}) {
+		return r.Resend(ctx, batch)
+	}
+	rows, err := omitErasedByOwner(log, batch.Rows, arrivalSeconds)
+	if err != nil {
+		return err
+	}
+	filtered := *batch
+	if filtered.Rows = rows; batch.Record != nil {
+		filtered.Record = new(*batch.Record)
+		filtered.Record.ErasedCount += uint32(len(batch.Rows) - len(rows))
+	}
+	return r.Resend(ctx, &filtered)
 }

@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"context"
+	"errors"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -25,5 +27,26 @@ func (r Resender) resendEntry(ctx context.Context, log *raftlog.Log, logEntry en
 	if source == protocol.FromOverwrittenEntry && !batch.HasOnlyDrops {
 		log.Logger.Info("resending an overwritten batch that may have been acknowledged", "offset", batch.Offset)
 	}
-	return r.Resend(ctx, batch)
+	return r.resendCopy(ctx, log, batch, decoded.Record.ArrivalSeconds)
+}
+
+// returnLostRows stores the rows of entry, which is committed, that a partial loss of partition has taken.
+func (r Resender) returnLostRows(ctx context.Context, log *raftlog.Log, partition *cluster.Partition, entry entryCopy) error {
+	decoded, err := logentry.Decode(entry.Data)
+	if err != nil || decoded.RowCount == 0 || hasExpired(log, &decoded.Record) {
+		return err
+	}
+	restorer := r.GetRestorer()
+	if restorer == nil {
+		return errors.New("the node cannot read the stored rows yet")
+	}
+	var batch record.Batch
+	if err := logentry.DecodePayload(&batch, decoded.Payload); err != nil {
+		return err
+	}
+	rows, err := omitErasedByOwner(log, batch.Rows, decoded.Record.ArrivalSeconds)
+	if err != nil {
+		return err
+	}
+	return restorer.ReturnLoggedRows(ctx, partition, entry.Offset, rows)
 }

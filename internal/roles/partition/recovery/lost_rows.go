@@ -87,7 +87,7 @@ func (r *Restorer) mayBeErasedByLink(view *tombstone.View, row *record.Row, firs
 		return false, nil
 	}
 	mayBeRemoved, err := view.MayHaveRemoved(row)
-	return mayBeRemoved || !r.hasUnexpiredLinks(first) || r.hasLostLinks(view, row), err
+	return mayBeRemoved || !r.hasUnexpiredLinks(first) || !isTotalLoss(r.View.Map().FindPartition(first.Partition), first.Offset) && r.hasLostLinks(view, row), err
 }
 
 // hasLostLinks reports whether a recovery has given up a link shard, or a part of one, that can have had the trace of row.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -13,12 +14,11 @@ import (
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/replication/multiraft"
 	"github.com/torvik/tombline/internal/replication/transport"
-	"github.com/torvik/tombline/internal/roles/partition/batches"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
-	"github.com/torvik/tombline/internal/stores/tombstone"
+	"github.com/torvik/tombline/internal/stores/store"
 )
 
 // voterTimeout is the time after which a silent log replica counts as possibly rolled back.
@@ -29,12 +29,23 @@ type OverwriteRepair struct {
 	Uncommitted UncommittedEntries
 	log         *raftlog.Log
 	resender    Resender
+	// spill keeps the links of the records that scrubEntries removes.
+	spill *store.Store
+	// storageDownAt is the last time at which every storage node was known to be down, or that of the opening.
+	storageDownAt atomic.Pointer[time.Time]
+	// shardDownAt, unless nil, is the last time at which every holder of a row shard was known to be down.
+	shardDownAt atomic.Pointer[time.Time]
 }
 
 // OpenOverwriteRepair loads the overwritten entries of the replica in directory.
-func OpenOverwriteRepair(log *raftlog.Log, directory string, resender Resender) (*OverwriteRepair, error) {
-	o := &OverwriteRepair{log: log, resender: resender}
-	return o, o.Uncommitted.loadEntries(overwrittenFile{fs: log.Env.FS, logger: log.Logger, directory: directory})
+func OpenOverwriteRepair(log *raftlog.Log, directory string, spill *store.Store, resender Resender) (*OverwriteRepair, error) {
+	o := &OverwriteRepair{log: log, spill: spill, resender: resender}
+	o.storageDownAt.Store(new(time.Now()))
+	err := o.Uncommitted.loadEntries(overwrittenFile{fs: log.Env.FS, logger: log.Logger, directory: directory})
+	if o.HasEntries() {
+		o.shardDownAt.Store(new(time.Now())) // The file may have backups.
+	}
+	return o, err
 }
 
 // AddEntries implements multiraft.GroupConfig.OnUncommitted.
@@ -47,7 +58,7 @@ func (o *OverwriteRepair) AddEntries(added []multiraft.Entry) {
 }
 
 // KeepReplacedEntries is for the seed of the last recovery of partition, before its log in logDirectory opens. It stores each batch
-// of those files that a later leader has replaced, or that the spill or storage may replace, so that the truncation loses none.
+// of those files that a later leader has replaced, that the spill or storage may replace, or whose rows are lost, so that the truncation loses none.
 func (o *OverwriteRepair) KeepReplacedEntries(partition *cluster.Partition, logDirectory string) error {
 	entries, recoveryCount, err := readLogCopies(o.log, logDirectory)
 	if err != nil || recoveryCount >= partition.LogRecoveryCount {
@@ -55,7 +66,7 @@ func (o *OverwriteRepair) KeepReplacedEntries(partition *cluster.Partition, logD
 	}
 	entries = slices.DeleteFunc(entries, func(entry entryCopy) bool {
 		decoded, err := logentry.Decode(entry.Data)
-		return err != nil || decoded.Kind != logentry.KindBatch && len(decoded.Drops) == 0 || recoveredLog{partition: partition}.isKept(entry)
+		return err != nil || decoded.Kind != logentry.KindBatch && len(decoded.Drops) == 0 || recoveredLog{partition: partition}.isKept(entry) && !hasLostRows(partition, entry.Offset)
 	})
 	if len(entries) == 0 {
 		return nil
@@ -70,7 +81,7 @@ func (o *OverwriteRepair) HasEntries() bool { return len(o.Uncommitted.listEntri
 // FindOverwrittenOffset returns cluster.ReplicaReport.OverwrittenOffset for a log with the applied terms.
 func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowestOffset logpos.Offset) {
 	for _, logEntry := range o.Uncommitted.listEntries() {
-		if offset := logEntry.Offset; terms.FindTerm(offset).Number != logEntry.Term {
+		if offset := logEntry.Offset; !logEntry.isBackup && terms.FindTerm(offset).Number != logEntry.Term {
 			lowestOffset = min(cmp.Or(lowestOffset, offset), offset)
 		}
 	}
@@ -80,12 +91,16 @@ func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowes
 // Run empties o.uncommitted whenever it has entries.
 func (o *OverwriteRepair) Run() {
 	for o.Uncommitted.changed.WaitUntil(o.log.Context, o.HasEntries) == nil {
-		entries := o.Uncommitted.listEntries()
-		finishedCount, err := o.resendOverwritten(entries)
-		removalError := o.Uncommitted.removeEntries(entries[:finishedCount])
+		finished, err := o.resendOverwritten(o.Uncommitted.listEntries())
+		removalError := o.Uncommitted.removeEntries(finished)
 		o.log.Group.WriteErrors().RecordResult("removal of overwritten entries", removalError)
+		var scrubError error
 		if err != nil {
-			o.passUnrelatedErasures()
+			scrubError = o.scrubEntries()
+		}
+		o.log.Group.WriteErrors().RecordResult("scrub of overwritten entries", scrubError)
+		if err != nil {
+			_ = o.Uncommitted.storeBackups() // The memory keeps them, and the next iteration tries again.
 		}
 		if cmp.Or(err, removalError) != nil && platform.Sleep(o.log.Context, resendRetryDelay) != nil {
 			return
@@ -93,74 +108,78 @@ func (o *OverwriteRepair) Run() {
 	}
 }
 
-// passUnrelatedErasures lets the replica acknowledge the current tombstones if they match nothing in its entries, whose resend may wait for space.
-func (o *OverwriteRepair) passUnrelatedErasures() {
-	view, entries := o.log.Tombstones.View(), o.Uncommitted.listEntries()
-	if o.Uncommitted.LimitStamp(view.Stamp()) == view.Stamp() {
-		return
-	}
-	if !slices.ContainsFunc(entries, func(entry entryCopy) bool { return mayHaveErasedData(view, entry.Data) }) {
-		o.Uncommitted.setPassedStamp(entries, view.Stamp())
-	}
-}
-
-// mayHaveErasedData is false if the leader would store the entry with data unchanged under view.
-func mayHaveErasedData(view *tombstone.View, data []byte) bool {
-	entry, err := logentry.Decode(data)
-	// A link row of a dropped record may be a marker that still needs its search, or name another erased subject.
-	if err != nil || len(entry.DroppedLinks) > 0 {
-		return true
-	}
-	decoded := &batches.Decoded{Linked: batches.Linked{ProbeLimit: batches.UnlimitedProbes}}
-	return logentry.DecodeRows(&decoded.Batch, data) != nil || decoded.Filter(view, 0) != nil || decoded.IsModified
-}
-
 // resendOverwritten resends each batch of entries that the leader lacks, unless it cannot have been acknowledged.
-func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finishedCount int, err error) {
+// It returns those of entries that the replica no longer needs.
+func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finished []entryCopy, err error) {
 	ctx, cancel := context.WithTimeout(o.log.Context, callTimeout)
 	defer cancel()
+	placement, frontier := o.log.GetPlacement(), o.log.Layouts.Layout().GetFrontier(o.log.Partition)
+	isStorageAvailable, areShardsAvailable := sync.OnceValue(func() bool { return o.isStorageAvailable(ctx, placement) }), sync.OnceValue(o.areShardsAvailable)
+	// The controllers may not have found the holders of a shard down yet, which can be the nodes of the storage replicas.
+	isConfirmed := func(offset logpos.Offset) bool {
+		return isStorageAvailable() && (offset > frontier || areShardsAvailable())
+	}
+	// This is the usual start of a replica, which needs no leader.
+	if !slices.ContainsFunc(entries, func(entry entryCopy) bool {
+		return !entry.isBackup || hasLostRows(placement, entry.Offset) || !isConfirmed(entry.Offset)
+	}) {
+		return entries, nil
+	}
 	history, err := o.log.ReadLeaderHistory(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	getIntactTerm := sync.OnceValues(func() (uint64, bool) { return o.findIntactTerm(ctx) })
 	getRecoveredLog := sync.OnceValues(func() (recoveredLog, error) { return readRecoveredLog(ctx, o.log) })
 	if partitionrpc.GetRecoveryCount(history.Through) != o.log.RecoveryCount {
-		return 0, errors.New("the leader and the replica differ in the number of log recoveries")
+		return nil, errors.New("the leader and the replica differ in the number of log recoveries")
 	}
-	for index, logEntry := range entries {
+	resendEntry := func(logEntry entryCopy) error {
 		if partitionrpc.GetRecoveryCount(logEntry.Offset) < o.log.RecoveryCount {
 			recovered, err := getRecoveredLog()
-			if err == nil {
-				err = o.resender.resendEntryCopy(ctx, o.log, recovered, logEntry)
-			}
 			if err != nil {
-				return index, err
+				return err
 			}
-			continue
+			return o.resender.resendEntryCopy(ctx, o.log, recovered, logEntry)
 		}
 		// A log that has forgotten the term has been without the replica for long.
 		if term := history.Terms.FindTerm(logEntry.Offset); term.Number == 0 || term.Number == logEntry.Term && logEntry.Offset <= history.Through {
-			continue
+			if hasLostRows(placement, logEntry.Offset) {
+				return o.resendLostEntry(ctx, placement, logEntry, term.Number != 0)
+			} else if o.mayBeOnlyInStorage(logEntry.Offset, history.Through) && !isConfirmed(logEntry.Offset) {
+				return errStorageUnavailable
+			}
+			return nil
+		}
+		// Raft reports an overwritten entry itself, and a diverged one is left to the DivergenceRepair.
+		if logEntry.isBackup {
+			return nil
 		}
 		if intactTerm, isKnown := getIntactTerm(); isKnown && intactTerm <= logEntry.Term {
-			continue
+			return nil
 		}
 		decoded, err := logentry.Decode(logEntry.Data)
 		if err != nil {
-			return index, err
+			return err
 		}
 		// The DivergenceRepair resends such an entry too, and its response must not depend on which of the two is first.
-		source := protocol.FromOverwrittenEntry
 		if o.isInDivergedTail(logEntry.Offset, history) {
 			o.log.SetPosition(&decoded.Record, logEntry.Offset)
-			source = protocol.FromDivergedLog
+			return o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromDivergedLog)
 		}
-		if err := o.resender.resendEntry(ctx, o.log, logEntry, &decoded, source); err != nil {
-			return index, err
+		return o.resender.resendEntry(ctx, o.log, logEntry, &decoded, protocol.FromOverwrittenEntry)
+	}
+	for _, logEntry := range entries {
+		switch resendError := resendEntry(logEntry); {
+		case resendError == nil:
+			finished = append(finished, logEntry)
+		case errors.Is(resendError, errStorageUnavailable):
+			err = resendError
+		default:
+			return finished, resendError
 		}
 	}
-	return len(entries), nil
+	return finished, err
 }
 
 // isInDivergedTail reports whether offset follows applied entries that the history of the leader contradicts.

@@ -32,6 +32,8 @@ type Resender struct {
 	CommitLinkTombstones func(ctx context.Context, id cluster.PartitionID, markers string) error
 	// ReportErasedLinks gives AppendResponse.ErasedLinks to the ledger.
 	ReportErasedLinks func(ctx context.Context, links string) error
+	// GetRestorer returns nil until the node can read.
+	GetRestorer func() *Restorer
 }
 
 // Resend stores batch and counts its drops once, however many of its holders resend it. An acknowledged batch keeps its first response.
@@ -94,6 +96,9 @@ func (r Resender) sendRequest(ctx context.Context, request *protocol.ResendReque
 		diverted.Batch.FollowBinding(response.Binding)
 		return r.sendRequest(ctx, &diverted)
 	}
+	if err == nil && response.Replayed {
+		err = r.checkReplayedBatch(restoreStoredOffset(response))
+	}
 	if err == nil && response.PendingMarkers != "" {
 		err = r.CommitLinkTombstones(ctx, response.Partition, response.PendingMarkers)
 	}
@@ -101,6 +106,14 @@ func (r Resender) sendRequest(ctx context.Context, request *protocol.ResendReque
 		return err
 	}
 	return r.ReportErasedLinks(ctx, response.ErasedLinks)
+}
+
+// checkReplayedBatch fails if the leader has replayed the response of a batch that the local map declares lost. The holder would delete its last copy.
+func (r Resender) checkReplayedBatch(response *protocol.AppendResponse) error {
+	if origin := r.View.Map().FindPartition(response.Partition); origin != nil && containsOffset(origin.LostBatches, response.Offset) {
+		return status.Errorf(status.Unavailable, "the cluster map of the leader precedes the loss of the batch at %d:%d", response.Partition, response.Offset)
+	}
+	return nil
 }
 
 // deriveResentID returns an ID that each holder of batch computes alike.

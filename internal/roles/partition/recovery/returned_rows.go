@@ -14,7 +14,6 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
-	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
@@ -24,8 +23,6 @@ import (
 // The run of a failed round can be the last copy of rows of a lost shard. Its holder knows their positions, but not
 // their ingest IDs. It stores the missing rows of each batch as a returned part, whose ID follows from the position and
 // the lowest unused number. A restoration ends that sequence with an empty batch of another payload, and reads the parts before it.
-
-var returnedRowsGate = version.NewGate("the return of a failed run", 3)
 
 // endPayloadDigest is that of the batch that ends the returned parts. Those have the zero value.
 var endPayloadDigest = protocol.Digest{1}
@@ -45,7 +42,7 @@ func (p batchPosition) derivePartID(number int) protocol.Digest {
 
 // endReturnedParts returns the returned parts of the batch with the position of stored, and prevents further ones.
 func (r *Restorer) endReturnedParts(ctx context.Context, stored *protocol.AppendResponse) (parts []*protocol.AppendResponse, err error) {
-	for number := 1; returnedRowsGate.IsOpen(r.View.Map().ClusterVersion); number++ {
+	for number := 1; cluster.ReturnedRowsGate.IsOpen(r.View.Map().ClusterVersion); number++ {
 		id := batchPosition{stored.Partition, stored.Offset}.derivePartID(number)
 		if _, err := r.sendRequest(ctx, &protocol.AppendRequest{Signal: record.Traces, ID: id, PayloadDigest: endPayloadDigest, IsRestoration: true}); !status.Is(err, status.Conflict) {
 			return parts, err
@@ -62,7 +59,7 @@ func (r *Restorer) endReturnedParts(ctx context.Context, stored *protocol.Append
 // ReturnRows implements shard.ReturnRowsFunc.
 func (r *Restorer) ReturnRows(ctx context.Context, forEachRow func(visit func(*record.Row) error) error, isEveryShardLost bool) error {
 	clusterMap := r.View.Map()
-	if !returnedRowsGate.IsOpen(clusterMap.ClusterVersion) {
+	if !cluster.ReturnedRowsGate.IsOpen(clusterMap.ClusterVersion) {
 		return nil
 	}
 	if !slices.ContainsFunc(clusterMap.Partitions, func(partition cluster.Partition) bool {
@@ -93,9 +90,37 @@ func (r *Restorer) ReturnRows(ctx context.Context, forEachRow func(visit func(*r
 	returns, ctx := errgroup.WithContext(ctx)
 	returns.SetLimit(maxConcurrentReturnCount)
 	for position, rows := range missing {
-		returns.Go(func() error { return r.returnBatch(ctx, position, rows, isEveryShardLost) })
+		// A window that has opened since a total loss can count among those of isEveryShardLost.
+		isTotal := isEveryShardLost || isTotalLoss(clusterMap.FindPartition(position.partition), position.offset)
+		returns.Go(func() error { return r.returnBatch(ctx, position, rows, isTotal) })
 	}
 	return returns.Wait()
+}
+
+// ReturnLoggedRows stores those of rows, the records of the log entry at offset of partition, that a partial loss has taken.
+func (r *Restorer) ReturnLoggedRows(ctx context.Context, partition *cluster.Partition, offset logpos.Offset, rows []record.Row) error {
+	if !cluster.ReturnedRowsGate.IsOpen(r.View.Map().ClusterVersion) {
+		return nil
+	}
+	stored := []*protocol.AppendResponse{{Partition: partition.ID, Offset: offset}}
+	storedCounts, err := r.countStoredRows(ctx, rows, stored)
+	if err != nil {
+		return err
+	}
+	missing, _ := storedCounts.subtractFrom(rows)
+	if len(missing) == 0 {
+		return nil
+	}
+	if err := r.checkCopiesRepaired(ctx, stored); err != nil {
+		return err
+	}
+	return r.returnBatch(ctx, batchPosition{partition.ID, offset}, missing, isTotalLoss(partition, offset))
+}
+
+// isTotalLoss reports whether the only partial loss of the batch at offset has left no row shard. No erasure can then have
+// removed one of its rows between the loss of a link shard and that of the row.
+func isTotalLoss(partition *cluster.Partition, offset logpos.Offset) bool {
+	return partition != nil && offset <= partition.TotalLossThrough && partition.CountPartialLosses(offset) == 1
 }
 
 // findMissingPositions returns the positions of the rows of forEachRow that no read returns. It omits

@@ -28,6 +28,8 @@ type entryCopy struct {
 	Data   []byte
 	// IsCommitted is set if the holder knows that the entry was committed.
 	IsCommitted bool
+	// isBackup is set if KeepLoggedBatches has added the entry, which is resent only after a loss of storage.
+	isBackup bool
 }
 
 // readLogCopies returns the entries in the log files of directory, and the number of recoveries that the log has passed.
@@ -76,8 +78,12 @@ func containsOffset(ranges []cluster.OffsetRange, offset logpos.Offset) bool {
 	return slices.ContainsFunc(ranges, func(offsets cluster.OffsetRange) bool { return offsets.Contains(offset) })
 }
 
-// isDeclaredLost reports whether the rows of the committed entry at offset were lost with both storage replicas.
+// isDeclaredLost reports whether the rows of the committed entry at offset were lost with both storage replicas, or with every row shard.
 func (r recoveredLog) isDeclaredLost(offset logpos.Offset) bool {
+	// Two conflicting histories have at least their first entry in common.
+	if slices.ContainsFunc(r.partition.LostBatches, func(lost cluster.OffsetRange) bool { return lost.After == 0 && lost.Contains(offset) }) {
+		return true
+	}
 	gap := cluster.OffsetRange{After: r.partition.GapAfter, Through: r.partition.GapThrough}
 	return containsOffset(r.partition.LostBatches, offset) && (offset <= r.partition.LostThrough || gap.Contains(offset))
 }
@@ -130,6 +136,12 @@ func (r recoveredLog) isKept(entry entryCopy) bool {
 	return entry.IsCommitted && entry.Offset <= r.getKeptOffset(partitionrpc.GetRecoveryCount(entry.Offset))
 }
 
+// isPartlyLost reports whether the recoveries have kept entry in the log, but may have lost some of its rows.
+func (r recoveredLog) isPartlyLost(entry entryCopy) bool {
+	entry.IsCommitted = entry.IsCommitted || r.terms.FindTerm(entry.Offset).Number == entry.Term
+	return r.isKept(entry) && r.partition.CountPartialLosses(entry.Offset) > 0 && !containsOffset(r.partition.LostBatches, entry.Offset)
+}
+
 // readRecoveredLog fails unless the partition of log has a leader, which has passed every recovery of the local map and no other.
 func readRecoveredLog(ctx context.Context, log *raftlog.Log) (recoveredLog, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -149,6 +161,9 @@ func readRecoveredLog(ctx context.Context, log *raftlog.Log) (recoveredLog, erro
 // with an idempotency record. Drops and other batches would count twice, so they are resent only if they are certainly absent.
 func (r Resender) resendEntryCopy(ctx context.Context, log *raftlog.Log, recovered recoveredLog, entry entryCopy) error {
 	isAbsent := recovered.lacksEntry(entry)
+	if !isAbsent && recovered.isPartlyLost(entry) {
+		return r.returnLostRows(ctx, log, recovered.partition, entry)
+	}
 	if !isAbsent && recovered.isKept(entry) || (entry.IsCommitted || !isAbsent) && recovered.mayDuplicate(entry.Offset, isAbsent) {
 		return nil
 	}

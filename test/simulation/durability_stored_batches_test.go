@@ -1,0 +1,219 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
+	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/loadtools/verify"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/simulator"
+)
+
+// lostStorageCase destroys both storage disks while only the log files of collectors have another copy of a batch.
+type lostStorageCase struct {
+	// isHolderStopped leaves that copy to one follower, which stops before storage takes the batch.
+	isHolderStopped bool
+	// isRestarted restarts every collector after it has truncated its log.
+	isRestarted bool
+	// isErased files the erasure of the subject of the batch before the recovery.
+	isErased bool
+	// erasesOtherBatch files the erasure of a subject that only a second batch of the same log files names.
+	erasesOtherBatch bool
+	// restartsControllers restarts every controller before the recovery, so that they have to find the storage nodes down again.
+	restartsControllers bool
+	// hasStaleLeader delays the cluster map with the recovery on its way to the partition leader.
+	hasStaleLeader bool
+}
+
+func (c lostStorageCase) run(i simulator.Injector) {
+	i.Sleep(20 * time.Second)
+	description, storage := i.WaitUntilRepaired(), i.ListMachinesWithRole(cluster.RoleStorage)
+	leader, follower := findLogMachines(i)
+	// The next truncation is then a whole interval away.
+	newBatchSeries(i).sendNewBatches(1)
+	i.Sleep(15 * time.Second)
+	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
+		i.Failf("the batch fails: %v", err)
+	}
+	if c.erasesOtherBatch {
+		sendResentSubjects(i, leader, "other", [16]byte{1, 2, 3}, 0)
+	}
+	startHolder := func() {}
+	if i.Sleep(300 * time.Millisecond); c.isHolderStopped {
+		startHolder = follower.HoldDown(simulator.StopKill)
+		i.Sleep(25 * time.Second)
+	}
+	for i.Ctx.Err() == nil && slices.ContainsFunc(storage, func(m *simulator.Machine) bool { return !hasText(i, m, datadir.Storage, attemptEventName) }) {
+		i.Sleep(100 * time.Millisecond)
+	}
+	i.Sleep(time.Second)
+	restorePower, removedDisks := i.RemoveDisks(storage)
+	simulator.CombineEnds([]func(){restorePower, startHolder})()
+	if i.Sleep(30 * time.Second); c.isRestarted {
+		simulator.CutPower(i.ListMachinesWithRole(cluster.RoleCollector))()
+	}
+	if c.restartsControllers {
+		i.Sleep(10 * time.Second)
+		simulator.CutPower(i.ListMachinesWithRole(cluster.RoleController))()
+		i.Sleep(15 * time.Second)
+	}
+	expectedCount := int64(1)
+	if c.isErased {
+		simulator.RuleChange{Injector: i}.FileErasure(attemptSubject)
+		expectedCount = 0
+	}
+	if c.erasesOtherBatch {
+		simulator.RuleChange{Injector: i}.FileErasure(getResentSubject(0))
+		i.RecordErasureRequest(getResentSubject(0).Value)
+		i.Sleep(10 * time.Second)
+	}
+	i.AttestDisks(description, storage, removedDisks)
+	if c.hasStaleLeader {
+		i.Sleep(3 * time.Second)
+		for _, controller := range i.ListMachinesWithRole(cluster.RoleController) {
+			time.AfterFunc(3*time.Second, i.BlockLink(controller.Name, leader.Name))
+		}
+	}
+	i.RecoverPartitions(len(storage))
+	i.Sleep(10 * time.Second)
+	requireCount(i, newEventCount(attemptEventName), expectedCount)
+	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
+		i.Failf("the retry fails: %v", err)
+	}
+	i.Sleep(6 * time.Second)
+	requireCount(i, newEventCount(attemptEventName), expectedCount)
+}
+
+// loseStorageOfSplitTrace destroys both storage disks while only the logs of two partitions have a trace. One of them has its naming
+// record, whose subject is erased before the recovery. The records of other people must return, and no record of that trace.
+func loseStorageOfSplitTrace(i simulator.Injector) {
+	i.Sleep(20 * time.Second)
+	description, storage := i.WaitUntilRepaired(), i.ListMachinesWithRole(cluster.RoleStorage)
+	leader, _ := findLogMachines(i)
+	// The next truncations are then a whole interval away.
+	const childCount, bystanderName = 12, "bystander"
+	for number := range childCount {
+		deliverLogsTo(i, leader, fmt.Sprint("first", number), []record.Row{{Signal: record.Logs, Time: 1}})
+	}
+	i.Sleep(15 * time.Second)
+	subject := getResentSubject(0)
+	sendResentSubjects(i, leader, "naming", [16]byte{1, 2, 3}, 0)
+	for number := range childCount {
+		deliverLogsTo(i, leader, fmt.Sprint("child", number), []record.Row{
+			{Signal: record.Logs, TraceID: [16]byte{1, 2, 3}, Time: uint64(linkedRecordTime.UnixNano())},
+			{Signal: record.Logs, TraceID: [16]byte{4, 5, 6}, Time: 1, Name: []byte(bystanderName)},
+		})
+	}
+	i.Sleep(2500 * time.Millisecond)
+	restorePower, removedDisks := i.RemoveDisks(storage)
+	restorePower()
+	i.Sleep(15 * time.Second)
+	erasureID := simulator.RuleChange{Injector: i}.FileErasure(subject)
+	i.RecordErasureRequest(subject.Value)
+	i.Sleep(10 * time.Second)
+	for _, collector := range i.ListMachinesWithRole(cluster.RoleCollector) {
+		if hasText(i, collector, datadir.Log, subject.Value) {
+			i.Failf("%s has the erased subject, expected it to scrub its logs without storage", collector.Name)
+		}
+	}
+	i.AttestDisks(description, storage, removedDisks)
+	i.RecoverPartitions(len(storage))
+	waitForReceipt(i, erasureID)
+	i.AuditCompletion(subject)
+	for range 2 {
+		requireNoRecords(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
+		i.Sleep(10 * time.Second)
+	}
+	requireCount(i, newEventCount(bystanderName), childCount)
+}
+
+// loseShardsBesideStoppedLog destroys the disks of a row shard after a round has taken a batch, which the log of a stopped
+// follower still has. With isPartial other shards survive, and the batch has rows in each.
+func loseShardsBesideStoppedLog(i simulator.Injector, isPartial bool) {
+	if isPartial {
+		for range 2 {
+			i.AddMachine([]cluster.Role{cluster.RoleStorage, cluster.RoleQuery})
+		}
+	}
+	i.Sleep(20 * time.Second)
+	i.WaitUntilRepaired()
+	leader, follower := findLogMachines(i)
+	newBatchSeries(i).sendNewBatches(1)
+	i.Sleep(15 * time.Second)
+	const rowCount, eventName = 64, "regrouped-batch"
+	var rows []record.Row
+	for number := range rowCount {
+		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), verify.SubjectKey+"="+getResentSubject(number).Value)
+		rows = append(rows, record.Row{Signal: record.Logs, Time: 1, Name: []byte(eventName), Body: body})
+	}
+	deliverLogsTo(i, leader, eventName, rows)
+	i.Sleep(300 * time.Millisecond)
+	startHolder := follower.HoldDown(simulator.StopKill)
+	i.Sleep(40 * time.Second)
+	description := i.WaitForCluster("the nodes", func(*client.Cluster) bool { return true })
+	lost := slices.DeleteFunc(i.ListMachinesWithRole(cluster.RoleStorage), func(m *simulator.Machine) bool { return !hasText(i, m, datadir.Shards, eventName) })
+	if isPartial {
+		windows := readNewestLayout(i).Windows
+		holders := windows[len(windows)-1].Shards[layout.RowShard][0].Holders
+		lost = slices.DeleteFunc(lost, func(m *simulator.Machine) bool {
+			return !slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return id.String() == simulator.FindNodeID(description, m.Name) })
+		})
+	}
+	restorePower, removedDisks := i.RemoveDisks(lost)
+	restorePower()
+	i.Sleep(10 * time.Second)
+	startHolder()
+	i.Sleep(40 * time.Second)
+	i.AttestDisks(description, lost, removedDisks)
+	i.RecoverPartitions(len(lost))
+	if hasLostBatches := len(i.WaitUntilRepaired().Partitions[0].LostBatches) > 0; hasLostBatches == isPartial {
+		i.Failf("the loss is total: %t, expected %t", hasLostBatches, !isPartial)
+	}
+	i.Sleep(10 * time.Second)
+	requireCount(i, newEventCount(eventName), rowCount)
+	deliverLogsTo(i, leader, eventName, rows)
+	i.Sleep(6 * time.Second)
+	requireCount(i, newEventCount(eventName), rowCount)
+}
+
+func init() {
+	for name, isPartial := range map[string]bool{"lost-shards-beside-a-stopped-log": false, "lost-shard-beside-a-stopped-log": true} {
+		scenarios[name] = simulator.Scenario{
+			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true, HasSmallTasks: isPartial,
+			Run: func(i simulator.Injector) { loseShardsBesideStoppedLog(i, isPartial) },
+			Configure: func(c *config.Config) {
+				configureShortWindows(c)
+				configureOnePartition(c)
+				c.Window = time.Hour
+			},
+		}
+	}
+	scenarios["lost-storage-of-a-split-trace"] = simulator.Scenario{
+		HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: loseStorageOfSplitTrace, HasFixedRules: true,
+		Configure: func(c *config.Config) { configureOnePartition(c); c.Partitions, c.RegroupInterval = 2, 0 },
+	}
+	for name, lost := range map[string]lostStorageCase{
+		"lost-storage-beside-running-logs":    {},
+		"lost-storage-beside-a-stopped-log":   {isHolderStopped: true},
+		"lost-storage-beside-a-restarted-log": {isHolderStopped: true, isRestarted: true},
+		"lost-storage-beside-an-erased-log":   {isHolderStopped: true, isErased: true},
+		"lost-storage-beside-a-stale-leader":  {isHolderStopped: true, hasStaleLeader: true},
+
+		"lost-storage-beside-restarted-controllers": {isHolderStopped: true, restartsControllers: true},
+		"lost-storage-beside-another-erased-batch":  {isHolderStopped: true, erasesOtherBatch: true},
+	} {
+		scenarios[name] = simulator.Scenario{
+			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: lost.run,
+			HasFixedRules: lost.isErased || lost.erasesOtherBatch,
+			Configure:     func(c *config.Config) { configureOnePartition(c); c.RegroupInterval = 0 },
+		}
+	}
+}
