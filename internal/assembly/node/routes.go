@@ -50,7 +50,7 @@ func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 		authorizer.WatchListedTokens()
 	}
 	mux := api.NewMux(api.Config{
-		Authorizer: authorizer, RecordRefusal: authorizer.RecordRefusal, CheckIngest: authorizer.CheckIngest, Dev: n.Dev,
+		Authorizer: authorizer, RecordRefusal: authorizer.RecordRefusal, CheckLedger: authorizer.CheckLedger, Dev: n.Dev,
 		CheckReady: n.startReadinessCheck(ctx, authorizer), TenantID: n.Config.TenantID,
 	})
 	n.registerOperations(mux, mux.CheckReady)

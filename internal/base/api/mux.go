@@ -53,8 +53,8 @@ type Config struct {
 	Authorizer Authorizer
 	// RecordRefusal, unless it is nil, receives each error of a token, or of its absence, ErrOtherTenant, and ErrUnknownPath for a batch.
 	RecordRefusal func(Scope, error)
-	// CheckIngest, unless it is nil, can refuse an authorized request for ScopeIngest, also with Dev.
-	CheckIngest func() error
+	// CheckLedger, unless it is nil, can refuse an authorized request that writes or reads records, also with Dev.
+	CheckLedger func() error
 	// CheckReady, unless it is nil, returns the reason why clients should use another node, or nil.
 	CheckReady func() error
 	// TenantID, unless it is empty, is a further value that X-Scope-OrgID may have.
@@ -160,10 +160,18 @@ func (m *Mux) Authorize(authorization string, scope Scope) (string, error) {
 	if err != nil {
 		m.recordRefusal(scope, err)
 	}
-	if err == nil && scope == ScopeIngest && m.config.CheckIngest != nil {
-		err = m.config.CheckIngest()
+	if err == nil && (scope == ScopeIngest || scope == ScopeQuery || scope == ScopeExport) {
+		err = m.CheckLedger()
 	}
 	return caller, err
+}
+
+// CheckLedger returns the result of Config.CheckLedger.
+func (m *Mux) CheckLedger() error {
+	if m.config.CheckLedger == nil {
+		return nil
+	}
+	return m.config.CheckLedger()
 }
 
 func (m *Mux) recordRefusal(scope Scope, err error) {

@@ -50,8 +50,8 @@ func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.Service
 	mux.Handle("GET /api/v1/erasures", api.ScopeErase, serveByFilter(ledger.ListErasures), filterParameters...)
 	mux.Handle("GET /api/v1/erasures/summary", api.ScopeErase, serveByFilter(ledger.SummarizeErasures), filterParameters...)
 	mux.Handle("POST /api/v1/erasures/lookup", api.ScopeErase, h.lookUpSubjects)
-	mux.Handle("GET /api/v1/erasures/{id}", api.ScopeErase, serveByID(ledger.GetErasure))
-	mux.Handle("GET /api/v1/erasures/{id}/receipt", api.ScopeErase, serveByID(ledger.GetReceipt))
+	mux.Handle("GET /api/v1/erasures/{id}", api.ScopeErase, serveByID(mux, ledger.GetErasure))
+	mux.Handle("GET /api/v1/erasures/{id}/receipt", api.ScopeErase, serveByID(mux, ledger.GetReceipt))
 	// A path without an ID selects all erasures.
 	serveDrops := func(w http.ResponseWriter, r *http.Request) error {
 		// A service name can hold a subject, whose erasure must not complete while the response is being sent.
@@ -74,10 +74,12 @@ func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.Service
 	mux.Handle("POST /api/v1/rules", api.ScopeAdmin, h.addRules)
 }
 
-func serveByID[Response any](get func(ctx context.Context, id string) (Response, error)) api.Handler {
+func serveByID[Response any](mux *api.Mux, get func(ctx context.Context, id string) (Response, error)) api.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		response, err := get(r.Context(), r.PathValue("id"))
-		if err != nil {
+		if status.Is(err, status.NotFound) {
+			return cmp.Or(mux.CheckLedger(), err)
+		} else if err != nil {
 			return err
 		}
 		return api.WriteJSON(w, http.StatusOK, response)

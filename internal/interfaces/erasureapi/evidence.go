@@ -87,6 +87,9 @@ func (h *handlers) lookUpSubjects(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
+	if err := h.mux.CheckLedger(); err != nil {
+		return err
+	}
 	results, err := h.ledger.LookUpSubjects(r.Context(), subjects)
 	if err != nil {
 		return err

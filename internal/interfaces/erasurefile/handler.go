@@ -150,6 +150,8 @@ func (h *handler) decodeRequest(w http.ResponseWriter, r *http.Request) (*client
 		return nil, status.Errorf(status.InvalidArgument, "find_related needs count_matches")
 	case request.CountMatches && !h.mux.HasScope(r, api.ScopeQuery):
 		return nil, status.Errorf(status.PermissionDenied, "counting the matching records needs the scope %s", api.ScopeQuery)
+	case request.CountMatches:
+		return request, h.mux.CheckLedger()
 	}
 	return request, nil
 }

@@ -129,8 +129,8 @@ func applyMarkMissing(tx *control.Tx, originID *uint64) (*Origin, error) {
 	return &origin, WriteOrigin(tx, origin)
 }
 
-// CheckIngest returns status.Unavailable while no batch may be accepted, whatever its token.
-func (a *Authorizer) CheckIngest() error {
+// CheckLedger returns status.Unavailable while no batch may be accepted and no read is complete, whatever the token.
+func (a *Authorizer) CheckLedger() error {
 	revoked := a.getCurrentList()
 	if revoked == nil {
 		return errNotLoaded

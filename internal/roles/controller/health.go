@@ -60,6 +60,8 @@ func assessData(description *client.Cluster, unavailableCount, degradedCount int
 	}
 	faults := describeWriteErrors(description.Nodes) + brokenLinks
 	switch {
+	case description.LedgerMissing:
+		return client.Condition{State: client.DataUnavailable, Description: "The cluster was formed again on empty directories, so its earlier records cannot be read. Check that the volumes are mounted."}
 	case unavailableCount+shards.UnreadableCount > 0:
 		return client.Condition{State: client.DataUnavailable, Description: "Records of " + formatShare(unavailableCount, shards.UnreadableCount) +
 			" cannot be read. Queries fail or are partial until a copy returns. Keep the disks of the nodes that are down." + faults + loss}
