@@ -17,3 +17,5 @@ The bugs of linked records came from combinations. This compares the two checks 
 `verify` found 84 violations in 40 s on three processes of 0.4.0 without a fault: 50 `linked_record`, 31 `missing_record`, 2 `removed_count` and 1 `rejected_count`. The simulation cannot run that release.
 
 With the additions, 207 of the 208 seeds from 3000000 passed. The other found [a bug of the adoption](../bugs/adoption-without-a-cluster-version.md).
+
+After that fix, the 300 seeds from 3001000 passed. The seeds 2001573 and 2001336 passed 50 runs each on the build before all these changes, so their rare failures did not repeat.
