@@ -19,6 +19,7 @@ A problem, the options with their numbers, and the choice.
 - [Connections between collectors before the load](decisions/connections-before-the-load.md)
 - [The web console](decisions/console.md)
 - [Collectors on contended hosts](decisions/contended-hosts.md)
+- [Twelve contradictions of the manual](decisions/contradictions-of-the-manual.md)
 - [Recovering the control group](decisions/controller-recovery.md)
 - [Every node paid for every late trace, and a slow leader multiplied its own calls](decisions/cost-of-a-late-trace.md)
 - [The count index](decisions/count-index.md)
@@ -26,6 +27,7 @@ A problem, the options with their numbers, and the choice.
 - [Credits from a congested leader](decisions/credits.md)
 - [Damaged files](decisions/damaged-files.md)
 - [Repairing a damaged Pebble database](decisions/database-repair.md)
+- [A released owner keeps its link](decisions/deferred-links.md)
 - [A record from before a rule did not link its trace](decisions/derived-links.md)
 - [A search for links cost the controller leader nodes × windows](decisions/discovery-through-delegates.md)
 - [Discovering the traces of an erased subject](decisions/discovery.md)
@@ -67,6 +69,7 @@ A problem, the options with their numbers, and the choice.
 - [A receipt that claimed links which did not exist](decisions/linked-since.md)
 - [Logging a batch where it arrives](decisions/local-log.md)
 - [The locator](decisions/locator.md)
+- [LogQL errors, series and mixed releases](decisions/logql-errors-and-series.md)
 - [LogQL operators, range functions and stages](decisions/logql-operators.md)
 - [What a read costs among 1,000 nodes](decisions/lookups-among-many-nodes.md)
 - [What two destroyed disks take with them](decisions/losses-beyond-two-disks.md)
@@ -142,6 +145,7 @@ A problem, the options with their numbers, and the choice.
 - [Value patterns](decisions/value-pattern.md)
 - [Reading a value near its key](decisions/values-near-keys.md)
 - [A placeholder or an expression kept a linked record](decisions/values-that-identify-nobody.md)
+- [Verdicts on the known limits of an erasure](decisions/verdicts-on-erasure-limits.md)
 - [Erasing whole traces](decisions/whole-traces.md)
 - [When a stored identity stops counting](decisions/withdrawn-identities.md)
 
@@ -190,6 +194,7 @@ Benchmarks, fault campaigns and reviews.
 - [Where the slowest reads of a burst spend their time](measurements/tail-of-reads-in-a-burst.md)
 - [The time of the test suite](measurements/test-time.md)
 - [Wake-ups at part load](measurements/wake-ups-at-part-load.md)
+- [What the seeds and `verify` draw together](measurements/what-the-seeds-draw.md)
 - [Where the time goes: the output of the script](measurements/where-the-time-goes-in-full.md)
 - [Where the time goes on 500 machines](measurements/where-the-time-goes.md)
 - [Checking regrouping and whole traces from outside](measurements/whole-trace-checks.md)
@@ -206,6 +211,8 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`recover` did not report a newly added partition that was lost](bugs/added-partition-unknown-to-survivors.md)
 - [The receipt of an added erasure omitted a download of its rider](bugs/added-receipt-omits-download.md)
 - [Adopted tombstones counted as saved in a backup](bugs/adopted-tombstones-look-saved.md)
+- [A node could never join recovered controllers after a raise of the link horizon](bugs/adoption-without-a-cluster-version.md)
+- [A count had a provisional row that a new alias selected](bugs/alias-after-the-probe-of-a-count.md)
 - [Large answers were built whole, outside the memory budget](bugs/answers-outside-the-memory-budget.md)
 - [A restore forgot a stolen disk](bugs/attestation-missing-from-backup.md)
 - [The simulation's audit read a record that a damaged JSON part never held](bugs/audit-misreads-damaged-json-part.md)
@@ -231,8 +238,10 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The rules of a configuration file were ignored](bugs/configured-rules-were-ignored.md)
 - [A query could return a linked record at an offset that a rollback used again](bugs/confirmed-offsets-after-a-rollback.md)
 - [A conflict with a batch without stored records got 503 while a node was down](bugs/conflict-with-an-empty-batch.md)
+- [The console drew wrong bars for irregular series](bugs/console-draws-irregular-series-wrongly.md)
 - [The console filed what was not reviewed, and lost selected identifiers](bugs/console-files-unreviewed-erasures.md)
 - [Charts of counters and histograms](bugs/console-metric-charts.md)
+- [The console misstated a drop, the stored bytes and a killed node](bugs/console-misstates-drops-and-nodes.md)
 - [The console showed wrong or stale answers](bugs/console-shows-stale-answers.md)
 - [A contradicting attestation was accepted and ignored](bugs/contradicting-attestation.md)
 - [A controller leader that was cut off from storage kept its role](bugs/controller-leader-cut-off.md)
@@ -268,6 +277,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`--include-related` erased a driver who was named under a key such as `vehicle.telemetry`](bugs/driver-under-the-key-of-a-program.md)
 - [Drop counts lost a service name when the leader changed](bugs/drops-lose-service-name.md)
 - [An erasure from an added backup reported too few dropped records](bugs/drops-of-added-erasures.md)
+- [A dry run differed from its erasure in three ways](bugs/dry-run-differs-from-its-erasure.md)
 - [A dry run during the upgrade scan reported a shared trace that does not exist](bugs/dry-run-during-the-upgrade-scan.md)
 - [A dry run said 0 for records that went with their stored owner](bugs/dry-run-ignores-the-verdict-of-a-round.md)
 - [The dry run of a file never finished on a slow cluster](bugs/dry-run-of-a-file-times-out.md)
@@ -276,10 +286,12 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A dry run missed the traces whose naming record was not stored](bugs/dry-run-without-link-rows.md)
 - [A recovery stores the attempts of a deposed leader beside their retries](bugs/duplicates-from-the-suffix-of-a-deposed-seed.md)
 - [A span without an end lasted over 500 years in counts](bugs/duration-without-its-start.md)
+- [An election made every open count a lower bound](bugs/election-makes-a-count-a-lower-bound.md)
 - [Elections between a disk snapshot and its restore](bugs/elections-after-a-rollback.md)
 - [An empty span name matched no filter](bugs/empty-span-name.md)
 - [An ended export listed only some of the files to delete](bugs/ended-export-omits-downloads.md)
 - [An ended export reported revision 1](bugs/ended-export-reports-revision-1.md)
+- [A log replica could acknowledge an erasure past entries that it replaced while it opened](bugs/entries-replaced-while-a-replica-opens.md)
 - [A scenario expected an overwritten entry that nothing had overwritten](bugs/entry-that-awaits-a-snapshot.md)
 - [Equal log lines were lost after a gRPC timeout at a paused node](bugs/equal-lines-after-a-grpc-timeout.md)
 - [Equal log lines that a Collector had converted were lost](bugs/equal-lines-from-a-collector.md)
@@ -312,7 +324,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An export lost a row with an affixed ID that queries keep](bugs/export-withdraws-an-affixed-id.md)
 - [Eight exports beside ingest took a node past 1 GiB](bugs/exports-beside-ingest-exceed-memory.md)
 - [A node whose database fails to open can panic](bugs/failed-open-panics.md)
-- [`recover` does not use the run of a failed round once every row shard is lost (open)](bugs/failed-run-after-the-loss-of-all-shards.md)
+- [`recover` did not use the run of a failed round once every row shard was lost](bugs/failed-run-after-the-loss-of-all-shards.md)
 - [Two failing batches blocked a sender's partition, and a slow link its buffer](bugs/failing-batches-block-a-sender.md)
 - [The faults of `slow-and-lost-tasks` did not always provoke their events](bugs/faults-that-provoked-no-event-of-a-round.md)
 - [A file erased a driver's number as a rider, and left riders after exit code 0](bugs/file-checks-compare-with-one-form.md)
@@ -322,6 +334,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A filing waits for its search for shared traces](bugs/filing-waits-for-its-owner-search.md)
 - [Finished exports took a node beyond 1 GiB](bugs/filters-of-held-exports.md)
 - [Filters that silently meant something else](bugs/filters-that-changed-their-meaning.md)
+- [A collision of fingerprints hid another person's row](bugs/fingerprint-collision-hides-a-row.md)
 - [A fixed word counted as another rider](bugs/fixed-word-as-a-rider.md)
 - [A flood of one token at a leader refuses other tokens](bugs/flood-at-a-leader.md)
 - [A follower at its reserve kept batches in its log, which blocked erasures](bugs/follower-at-the-reserve-blocks-erasures.md)
@@ -352,6 +365,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`inspect` exits with 0 for a damaged file that holds the subject](bugs/inspect-passes-damaged-files.md)
 - [`inspect` scanned a large resource for each row](bugs/inspect-scans-a-resource-per-row.md)
 - [`inspect` skipped a damaged block of an unfinished export part](bugs/inspect-skips-damaged-block.md)
+- [Jaeger found no trace of an integer service, and a count separated -0 from 0](bugs/integer-service-and-negative-zero.md)
 - [The erasure of a mentioned rider removed the only link of another](bugs/invalidated-owner-loses-alias-link.md)
 - [A node that was cut off kept its senders](bugs/isolated-node-behind-a-load-balancer.md)
 - [Jaeger found no trace for a displayed array or byte string under a subject key](bugs/jaeger-misses-displayed-subject-tags.md)
@@ -393,8 +407,10 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Link rows of an erased rider outlived the completion after damaged link pages](bugs/link-rows-beside-damaged-link-pages.md)
 - [The digests of erased riders stayed on a node that had stopped first for an upgrade](bugs/link-rows-of-a-lagging-upgrade.md)
 - [A salvage lost the links of intact records](bugs/link-rows-of-a-salvage.md)
+- [Links from before an alias were lost above a budget](bugs/links-expire-above-the-budget.md)
 - [Links from before an alias were lost when they expired in an outage](bugs/links-expire-in-an-outage.md)
 - [Without rounds, an export outlived the links of its rows](bugs/links-expire-without-rounds.md)
+- [Link tombstones expired at a late completion](bugs/links-expired-at-a-late-completion.md)
 - [Links that expired early after a backlog](bugs/links-expired-early.md)
 - [A listing with `start=0` covered only 24 hours](bugs/listings-from-time-zero.md)
 - [The key `name` missed structured bodies and scope attributes](bugs/log-name-skips-nested-values.md)
@@ -402,6 +418,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A paused node stored the retry of a log line twice](bugs/log-retry-after-a-pause.md)
 - [`| json` missed an invalid value before a valid member](bugs/logql-json-error.md)
 - [LogQL missed a line by its own 19-digit number](bugs/logql-long-integers.md)
+- [LogQL returned other lines, series and values than Loki](bugs/logql-silent-differences.md)
 - [Loki's `labels` omitted displayed metadata](bugs/loki-labels-of-fields.md)
 - [A lookup trusted an erasure under a merged exempt key](bugs/lookup-after-exempt-merge.md)
 - [The trips under `tripsByUserId` counted as riders](bugs/lookup-results-name-riders.md)
@@ -413,8 +430,9 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A lost link page let an erasure destroy a shared trace](bugs/lost-link-page.md)
 - [A recovery of the controllers loses a read barrier](bugs/lost-read-barrier.md)
 - [Receipts lost `links_lost_at` with the controllers](bugs/lost-recovery-reports.md)
+- [The retry of a lost batch brought back erased records](bugs/lost-retry-restores-erased-records.md)
 - [A lost `state` file made a missing segment look expired](bugs/lost-state-file.md)
-- [`recover` gives up lost storage although a collector had the batches](bugs/lost-storage-ignores-log-files.md)
+- [`recover` gave up lost storage although a collector had the batches](bugs/lost-storage-ignores-log-files.md)
 - [Each machine check that timed out left the child of its script running](bugs/machine-check-leaks-children.md)
 - [The gRPC server served malformed HTTP/2 requests](bugs/malformed-http2-requests.md)
 - [Many slow readers of small pages used up the query memory](bugs/many-slow-readers.md)
@@ -440,7 +458,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A rule change during an erasure left two different copies](bugs/open-erasure-splits-copies.md)
 - [IDs survived in Sequelize logs, flattened filters and MAC addresses](bugs/orm-parameters-survive.md)
 - [Another erasure removed the only evidence of a rider's link](bugs/other-erasure-loses-alias-link.md)
-- [Three effects of a rule change that remain](bugs/outdated-identities-that-remain.md)
+- [Three effects of a rule change](bugs/outdated-identities-that-remain.md)
 - [An export kept linked records because of a value that is no identity any more](bugs/outdated-identity-in-an-export.md)
 - [Erasures removed shared traces from before a rule change](bugs/outdated-shared-traces.md)
 - [A restore that no witness saw took the last 100 ms](bugs/overwritten-acknowledged-batch.md)
@@ -467,6 +485,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Read errors of 4 s reset the state of every running controller](bugs/read-error-resets-running-controllers.md)
 - [Reads mask a burst of erasures once, not once each](bugs/reads-during-a-burst.md)
 - [Reads gave up on stalled storage after 5 to 8 s of their 30](bugs/reads-during-a-storage-stall.md)
+- [A cluster without its ledger answered reads as complete](bugs/reads-without-the-ledger.md)
 - [A receipt listed no download where it could not know](bugs/receipt-cannot-know-downloads.md)
 - [A receipt omitted a download that a later alias links](bugs/receipt-omits-alias-linked-download.md)
 - [A receipt omitted a download that recovered controllers had missed](bugs/receipt-omits-download-after-recovery.md)
@@ -481,6 +500,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`recover` reported regrouped records as destroyed](bugs/recover-reports-regrouped-records.md)
 - [A recovered controller never led if its directory was quarantined](bugs/recovered-controller-stays-quarantined.md)
 - [A recovery of the controllers lost an accepted erasure that a survivor had](bugs/recovery-copies-the-log.md)
+- [A recovery flag in the unit of a running node took effect at the next outage](bugs/recovery-flag-in-a-unit.md)
 - [A recovery of the controllers removed other people's records](bugs/recovery-forgets-protecting-rules.md)
 - [`recover` passed over the most recent log](bugs/recovery-ignores-a-leaving-log.md)
 - [`recover` ignored a directory whose name another had taken](bugs/recovery-ignores-a-replaced-directory.md)
@@ -555,6 +575,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A round took the rows of a lost history](bugs/rounds-take-a-lost-history.md)
 - [The 200 for a rule change preceded its effect](bugs/rule-change-answer.md)
 - [A rule under another spelling created a second key](bugs/rule-under-another-spelling.md)
+- [A search for links missed the veto of a new alias](bugs/rules-change-during-a-pass.md)
 - [`safe-to-stop` approved an outage](bugs/safe-to-stop-approves-an-outage.md)
 - [Linked records stayed after `recover` with later aliases](bugs/salvage-before-an-alias.md)
 - [Streaming reads missed salvaged records](bugs/scan-misses-salvaged-rows.md)
@@ -601,9 +622,11 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A node with a full disk ignored SIGTERM](bugs/stop-on-a-full-disk.md)
 - [A node that had stopped in its drain wiped the last copy](bugs/stopped-drain-wipes-the-last-copy.md)
 - [A survivor that was stopped during a recovery deleted the only copy of a request](bugs/stopped-survivor-deleted-its-log.md)
+- [Recovered controllers served a subject that only a stopped survivor had erased](bugs/stopped-survivor-with-a-lost-witness.md)
 - [Storage kept the old history after a restore that no witness saw](bugs/storage-of-a-lost-history.md)
 - [After a log recovery, one down storage replica stopped the other](bugs/storage-waits-after-a-log-recovery.md)
 - [Stored comparisons, suffixed identities and the probe limit](bugs/stored-comparisons-and-suffixed-identities.md)
+- [A filing during the upgrade scan erased another rider's trace](bugs/stored-link-ignores-unscanned-values.md)
 - [Rounds chose a source again that could never supply its rows](bugs/stuck-source-of-rounds.md)
 - [A swapped key and value stored the identifier in the rules](bugs/swapped-key-and-value.md)
 - [A trace ID from text changed the labels of LogQL](bugs/text-trace-id-as-a-label.md)
