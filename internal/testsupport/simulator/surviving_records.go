@@ -67,7 +67,9 @@ func (l lossList) needsResend(position string) bool {
 	}
 	return l.ShardPositions[position] && slices.ContainsFunc(l.Recoveries, hasLostRows) || l.containsPosition(position, func(recovery client.Recovery, offset uint64) bool {
 		readable := l.readable[getRecoveryKey(recovery)]
-		return (isInLostLog(recovery, offset) || isInLostSegment(recovery, offset)) && !readable.storage.positions[position] && !readable.committedOn[recovery.Seed][position]
+		// A seed has dropped the offsets of lost storage, even if its files still have them.
+		isInSeed := readable.committedOn[recovery.Seed][position] && !isInLostStorage(recovery, offset)
+		return (isInLostLog(recovery, offset) || isInLostSegment(recovery, offset)) && !readable.storage.positions[position] && !isInSeed
 	})
 }
 
