@@ -11,3 +11,4 @@
 **Cost.** One atomic load for a read. A cluster that was formed again on purpose answers no query until its fresh start; it has no record before that.
 
 **Test.** `TestClusterWithoutItsLedgerReportsNoEmptyResult` failed before, in each of its six checks.
+`TestAssessHealth` had expected `safe` for this state, and now expects `unavailable`.

@@ -26,7 +26,7 @@ func TestAssessHealth(t *testing.T) {
 		{"shard lacks a copy", func(c *client.Cluster) { c.Layout.UnderReplicatedCount = 2 }, "degraded accepted", "2 of 8 shards"},
 		{"shard unreadable", func(c *client.Cluster) { c.Layout.UnderReplicatedCount, c.Layout.UnreadableCount = 2, 1 }, "unavailable accepted", "1 of 8 shards cannot"},
 		{"shard lost", func(c *client.Cluster) { c.Layout.LostCount = 1 }, "lost accepted", "1 of 8 shards lost"},
-		{"ledger missing", func(c *client.Cluster) { c.LedgerMissing = true }, "safe refused", "ledger"},
+		{"ledger missing", func(c *client.Cluster) { c.LedgerMissing = true }, "unavailable refused", "ledger"},
 		{"controller down", func(c *client.Cluster) {
 			c.Nodes[0].ControlVoter, c.Nodes[1].ControlVoter = true, true
 			c.Nodes = append(c.Nodes, client.Node{ID: "n3", State: client.NodeDown, ControlVoter: true})
