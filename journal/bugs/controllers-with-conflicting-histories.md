@@ -12,4 +12,4 @@ A partition on the same three nodes accepted no batch for the 10 minutes observe
 
 **Fix for the partition.** A log without a leader reports its terms. `recover` treats one that contradicts the longest as diverged, and reports the loss from their last common offset. `TestPartitionRecoversFromConflictingHistories` failed before. In 3 of 6 runs, the retries then added one duplicate. The likely cause is a batch that the shards have from the discarded history; no report says which history those hold. Rejected: stopping one log as diverged without an operator. That too leaves no quorum, so it would still take `recover`.
 
-**That fix lost a retry.** An independent check found that the test accepted a count of 0 after a retry. When the restored node became the seed, it had the idempotency record of a batch whose offset storage had filled from the other history. The retry got 200 as a replay and stored nothing, in 9 of 80 runs. The recovery now declares the offsets after the common one lost, so their retries are stored again: 0 of 80, with a test that requires at least one copy. The price is a duplicate for a batch that had survived.
+**That fix lost a retry.** An independent check found that the test accepted a count of 0 after a retry. When the restored node became the seed, it had the idempotency record of a batch whose offset storage had filled from the other history. The retry got 200 as a replay and stored nothing, in 9 of 80 runs. The recovery now declares the offsets after the common one lost, so their retries are stored again: 0 of 80, with a test that requires at least one copy. The price was a duplicate for a batch that had survived, which [a comparison of the rows](../decisions/surviving-copies.md#conflicting-histories) has since made rare.

@@ -27,6 +27,17 @@ The 409 is therefore withheld until B is on every log replica or in every runnin
 | After a third disk has B | Exact, but three nodes with one down would respond 503 to every conflict until it returns. That trades a promise inside the fault model for one beyond it. |
 | **After all logs or the running storage replicas have B** | Exact unless the two lost disks were the only running ones of the partition. It takes milliseconds, or one cut interval with a standby or a stopped replica. |
 
-## Conflicting histories: a failed attempt
+## Conflicting histories
 
-After an undetected rollback, two logs can hold different batches at the same offsets. We tried to treat everything above their common offset as a tail: import its idempotency records from storage, and let both logs resend. `TestPartitionRecoversFromConflictingHistories`, changed to require exactly one copy, failed in 12 of 12 runs, and in some a retry was replayed without its rows, which is worse than before. The rows had moved into shards, and the storage replicas with their outcomes had been replaced, so nothing related an offset to an ID. The attempt was removed. In that range, a log resends only what lies above every storage replica.
+After an undetected rollback, two logs can hold different batches at the same offsets. We tried to treat everything above their common offset as a tail: import its idempotency records from storage, and let both logs resend. `TestPartitionRecoversFromConflictingHistories`, changed to require exactly one copy, failed in 12 of 12 runs, and in some a retry was replayed without its rows, which is worse than before. The rows had moved into shards, and the storage replicas with their outcomes had been replaced, so nothing related an offset to an ID. The attempt was removed.
+
+**The second attempt compares content.** The range counts as partly lost, and the discarded log resends its idempotency records without rows, with their positions. A retry of either history is then a replay, whose [restoration](../bugs/retry-of-a-partly-lost-batch.md) stores the rows that its position lacks. Logs and spills do the same with the rows that they have. Rows above the frontier prove nothing, since the round may take the other storage replica, so the comparison waits for that round. Without rounds, or below cluster version 3, retries are still stored whole.
+
+| `TestPartitionRecoversFromConflictingHistories` | Runs | A retry stored twice | A batch absent until its retry, without a reported loss of storage | Absent after its retry |
+|---|--:|--:|--:|--:|
+| Before | 10 | 10 | 2 of the 2 that were counted | 0 |
+| After | 255 | 1 | 10 | 0 |
+
+Until then, no resend without rows had worked in that test: the free space of its in-memory disks overflowed in the check of the spill, which refused them. That may also have spoiled the first attempt.
+
+**What is left.** The absent batches are probably those that only a storage replica of the other history has. It should compare its rows before it drops them, which is not built. The one duplicate has no log, and is unexplained. A retry that precedes the resent records, by the first seconds after the recovery, is stored twice too.

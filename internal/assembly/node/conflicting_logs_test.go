@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,22 +65,38 @@ func TestPartitionRecoversFromConflictingHistories(t *testing.T) {
 				t.Errorf("the recovery states %q, expected the discarded log", recovery.Description)
 			}
 		}
+		countBatch := func(trace int) uint64 {
+			selection := client.Selection{Signal: "logs", Filters: []client.Filter{{Key: "service.name", Op: "eq", Value: fmt.Sprint("service-", trace)}}}
+			response, err := c.admin.Count(t.Context(), client.CountRequest{QueryRequest: client.QueryRequest{Selection: selection}})
+			require.NoError(t, err)
+			return response.Count
+		}
 		time.Sleep(3 * time.Minute)
+		// The order of the starts decides whether a node wipes the only storage replica with a batch, which the recovery reports.
+		partition := c.getCluster().Partitions[0]
+		hasLostStorage := slices.ContainsFunc(partition.Recoveries, func(recovery client.Recovery) bool { return recovery.LostThrough != nil })
+		if !hasLostStorage && len(partition.LostBatches) > 0 {
+			t.Errorf("the retries of the offsets %v are stored whole, expected a comparison with the stored rows", partition.LostBatches)
+		}
+		for trace := 1; trace <= 4; trace++ {
+			if count := countBatch(trace); count > 1 || count == 0 && trace == 1 {
+				t.Errorf("batch %d is stored %d times before its retry, expected once", trace, count)
+			} else if count == 0 && !hasLostStorage {
+				violation = fmt.Errorf("batch %d is absent until its retry", trace)
+			}
+		}
 		for trace := 1; trace <= 5; trace++ {
 			c.requireResponse("{}", fmt.Sprint(trace), formatServiceLogs(fmt.Sprint("service-", trace), trace, "", 1))
 		}
 		c.eraseSubject("user.id", "r-1", "first")
 		time.Sleep(time.Minute)
-		// The recovery has reported the batches 2 to 4, which one history lacks, as possibly lost, so their retries can add a duplicate.
 		for trace := 1; trace <= 5; trace++ {
-			selection := client.Selection{Signal: "logs", Filters: []client.Filter{{Key: "service.name", Op: "eq", Value: fmt.Sprint("service-", trace)}}}
-			response, err := c.admin.Count(t.Context(), client.CountRequest{QueryRequest: client.QueryRequest{Selection: selection}})
-			if require.NoError(t, err); response.Count == 0 || response.Count > 2 || (trace == 1 || trace == 5) && response.Count != 1 {
-				t.Errorf("batch %d is stored %d times", trace, response.Count)
-			} else if response.Count != 1 {
-				violation = fmt.Errorf("batch %d is stored %d times", trace, response.Count)
+			if count := countBatch(trace); count == 0 || count > 2 || (trace == 1 || trace == 5) && count != 1 {
+				t.Errorf("batch %d is stored %d times, expected once", trace, count)
+			} else if count != 1 {
+				violation = fmt.Errorf("batch %d is stored %d times after the recoveries %+v", trace, count, partition.Recoveries)
 			}
 		}
 	})
-	require.ExpectIntermittentFailure(t, "after conflicting histories, the retry of a surviving batch is stored twice", violation)
+	require.ExpectIntermittentFailure(t, "after conflicting histories, a batch can be absent until its retry, or be stored twice", violation)
 }

@@ -165,6 +165,8 @@ type Partition struct {
 	PartlyLostBatches []OffsetRange `json:"partly_lost_batches,omitempty"`
 	// TotalLossThrough ends the last element of PartlyLostBatches that has left no row shard, but the run of a failed round.
 	TotalLossThrough logpos.Offset `json:"total_loss_through,omitzero" gate:"the return of a failed run"`
+	// ConflictingBatches holds the elements of PartlyLostBatches at whose offsets two histories had different batches. Storage has either.
+	ConflictingBatches []OffsetRange `json:"conflicting_batches,omitzero" gate:"the return of a failed run"`
 	// AcceptedDamage holds the Damage.ID of each loss that the last recovery has accepted.
 	AcceptedDamage []uint64 `json:"accepted_damage,omitempty"`
 }

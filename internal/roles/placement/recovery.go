@@ -129,7 +129,7 @@ func RecoverPartition(input Input, id cluster.PartitionID) (Plan, Loss, error) {
 	loss.TailAfter = max(loss.TailAfter, storageThrough)
 	// After commonOffset, the idempotency record of an offset can be of one history and its rows of the other.
 	if loss.IsLogReformed() && commonOffset < loss.TailAfter {
-		p.addLostBatches(partition, cluster.OffsetRange{After: commonOffset, Through: loss.TailAfter})
+		p.addConflictingBatches(partition, cluster.OffsetRange{After: commonOffset, Through: loss.TailAfter})
 	}
 	// The shards hold the salvaged records, so no replica may supply them again.
 	for _, salvage := range p.Layout.Salvages {
@@ -222,6 +222,17 @@ func AddShardLoss(input Input, plan Plan, isTotal, hasFailedRun bool) Plan {
 func (p *planner) addPartlyLostBatches(partition *cluster.Partition, offsets cluster.OffsetRange) {
 	p.edit(partition)
 	partition.PartlyLostBatches = append(slices.Clone(partition.PartlyLostBatches), offsets)
+}
+
+// addConflictingBatches lets a retry compare its rows with those at offsets. That needs a round, which
+// takes the rows of one storage replica: the two can differ. Otherwise the retry is stored whole.
+func (p *planner) addConflictingBatches(partition *cluster.Partition, offsets cluster.OffsetRange) {
+	if !p.IsRegrouping || !cluster.ReturnedRowsGate.IsOpen(p.Map.ClusterVersion) {
+		p.addLostBatches(partition, offsets)
+		return
+	}
+	p.addPartlyLostBatches(partition, offsets)
+	partition.ConflictingBatches = append(slices.Clone(partition.ConflictingBatches), offsets)
 }
 
 func (p *planner) addLostBatches(partition *cluster.Partition, lost cluster.OffsetRange) {

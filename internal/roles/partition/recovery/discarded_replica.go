@@ -27,9 +27,9 @@ type DiscardedReplica struct {
 	OpenSpill               func() (*store.Store, error)
 	Resender                Resender
 
-	// finishedEntryCount and spillResentThrough let ResendBatches continue after an error.
-	finishedEntryCount int
-	spillResentThrough logpos.Offset
+	// These let ResendBatches continue after an error.
+	finishedEntryCount                       int
+	spillResentThrough, recordsResentThrough logpos.Offset
 }
 
 // ResendBatches returns nil once the leader has every batch of d that a recovery may have lost.
@@ -54,6 +54,9 @@ func (d *DiscardedReplica) ResendBatches(ctx context.Context) error {
 		return err
 	case leaderError != nil:
 		return leaderError
+	}
+	if err := d.resendConflictingRecords(ctx, recovered); err != nil {
+		return err
 	}
 	// A committed batch precedes the attempts that may have lost its ID to it.
 	var uncommitted []entryCopy
@@ -106,7 +109,7 @@ func (d *DiscardedReplica) resendSpill(ctx context.Context, recovered recoveredL
 			continue
 		}
 		after := recovered.getKeptOffset(recoveryCount)
-		for _, lost := range recovered.partition.LostBatches {
+		for _, lost := range slices.Concat(recovered.partition.LostBatches, recovered.partition.ConflictingBatches) {
 			if lost.Through > offsets.After {
 				after = min(after, lost.After)
 			}
@@ -133,20 +136,27 @@ func (d *DiscardedReplica) resendSpill(ctx context.Context, recovered recoveredL
 
 func (d *DiscardedReplica) resendSpilledBatch(ctx context.Context, recovered recoveredLog, offset logpos.Offset, rows []record.Row) error {
 	isAbsent := recovered.isDeclaredLost(offset) || recovered.isBeyondSeed(offset)
-	if !isAbsent && recovered.isKept(entryCopy{Offset: offset, IsCommitted: true}) || recovered.mayDuplicate(offset, isAbsent) {
+	isConflicting := recovered.isConflicting(offset, isAbsent)
+	if !isConflicting && (!isAbsent && recovered.isKept(entryCopy{Offset: offset, IsCommitted: true}) || recovered.mayDuplicate(offset, isAbsent)) {
 		return nil
 	}
 	batch := &protocol.LostBatch{Partition: d.Log.Partition, Offset: offset, Source: protocol.FromDivergedLog, Rows: rows}
 	err := idempotency.NewTable(d.Log.Database, d.Log.Epoch).ForEachRecord(offset-1, offset, func(logged *idempotency.LoggedRecord) bool {
 		batch.Record = new(logged.Record)
-		batch.Record.Partition, batch.Record.Offset = 0, 0
+		if !isConflicting {
+			batch.Record.Partition, batch.Record.Offset = 0, 0
+		}
 		return false
 	})
 	if err != nil && !d.Log.Database.IsDamaged() {
 		return err
 	}
-	if batch.Record == nil && !isAbsent || batch.Record != nil && hasExpired(d.Log, batch.Record) {
+	if batch.Record == nil && !isAbsent && !isConflicting || batch.Record != nil && hasExpired(d.Log, batch.Record) {
 		return nil
 	}
-	return d.Resender.resendCopy(ctx, d.Log, batch, cmp.Or(batch.Record, &idempotency.Record{}).ArrivalSeconds)
+	arrivalSeconds := cmp.Or(batch.Record, &idempotency.Record{}).ArrivalSeconds
+	if isConflicting {
+		return d.Resender.resendConflictingBatch(ctx, d.Log, batch, arrivalSeconds)
+	}
+	return d.Resender.resendCopy(ctx, d.Log, batch, arrivalSeconds)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -36,17 +37,21 @@ func (r Resender) returnLostRows(ctx context.Context, log *raftlog.Log, partitio
 	if err != nil || decoded.RowCount == 0 || hasExpired(log, &decoded.Record) {
 		return err
 	}
-	restorer := r.GetRestorer()
-	if restorer == nil {
-		return errors.New("the node cannot read the stored rows yet")
-	}
 	var batch record.Batch
 	if err := logentry.DecodePayload(&batch, decoded.Payload); err != nil {
 		return err
 	}
-	rows, err := omitErasedByOwner(log, batch.Rows, decoded.Record.ArrivalSeconds)
+	return r.returnRows(ctx, log, partition, entry.Offset, batch.Rows, decoded.Record.ArrivalSeconds)
+}
+
+func (r Resender) returnRows(ctx context.Context, log *raftlog.Log, partition *cluster.Partition, offset logpos.Offset, rows []record.Row, arrivalSeconds uint64) error {
+	restorer := r.GetRestorer()
+	if restorer == nil {
+		return errors.New("the node cannot read the stored rows yet")
+	}
+	rows, err := omitErasedByOwner(log, rows, arrivalSeconds)
 	if err != nil {
 		return err
 	}
-	return restorer.ReturnLoggedRows(ctx, partition, entry.Offset, rows)
+	return restorer.ReturnLoggedRows(ctx, partition, offset, rows)
 }

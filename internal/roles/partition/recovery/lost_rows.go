@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/batches"
@@ -30,7 +31,7 @@ func (r *Restorer) findLostRows(ctx context.Context, request *protocol.AppendReq
 	}
 	missing, hasOtherRows := storedCounts.subtractFrom(decoded.Batch.Rows)
 	// A batch that a diverged replica has resent keeps a position that is another's.
-	if len(missing) == 0 || hasOtherRows {
+	if len(missing) == 0 || hasOtherRows && !hasConflictAt(r.View.Map(), parts[0]) {
 		return nil, nil
 	}
 	// Only dropped and erased rows are missing.
@@ -117,6 +118,8 @@ func (r *Restorer) countStoredRows(ctx context.Context, rows []record.Row, parts
 	}
 	selections := selectPeriods(rows)
 	for _, part := range parts {
+		isUnsettled := hasConflictAt(r.View.Map(), part) && part.Offset > r.Layouts.Layout().GetFrontier(part.Partition)
+		previousCount := len(counts)
 		flushedOffset, err := r.flushThrough(ctx, part)
 		// Only an entry without rows can lie above the flushed offset.
 		for index := 0; err == nil && index < len(selections) && part.Offset <= flushedOffset; index++ {
@@ -125,6 +128,10 @@ func (r *Restorer) countStoredRows(ctx context.Context, rows []record.Row, parts
 		}
 		if err != nil {
 			return nil, err
+		}
+		// The next round may take the rows of the other history from the other storage replica.
+		if isUnsettled && len(counts) > previousCount {
+			return nil, status.Errorf(status.Unavailable, "no round has taken offset %d of partition %d, at which two histories conflict", part.Offset, part.Partition)
 		}
 	}
 	return counts, nil

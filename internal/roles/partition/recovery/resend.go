@@ -87,6 +87,12 @@ func routeID(view cluster.View, id protocol.Digest) cluster.PartitionID {
 }
 
 func (r Resender) sendRequest(ctx context.Context, request *protocol.ResendRequest) error {
+	_, err := r.callLeader(ctx, request)
+	return err
+}
+
+// callLeader returns the response to request once its links are settled.
+func (r Resender) callLeader(ctx context.Context, request *protocol.ResendRequest) (*protocol.AppendResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request.Batch.Partition = routeID(r.View, request.Batch.ID)
@@ -94,7 +100,7 @@ func (r Resender) sendRequest(ctx context.Context, request *protocol.ResendReque
 	if err == nil && response.Binding != nil {
 		diverted := *request
 		diverted.Batch.FollowBinding(response.Binding)
-		return r.sendRequest(ctx, &diverted)
+		return r.callLeader(ctx, &diverted)
 	}
 	if err == nil && response.Replayed {
 		err = r.checkReplayedBatch(restoreStoredOffset(response))
@@ -103,9 +109,9 @@ func (r Resender) sendRequest(ctx context.Context, request *protocol.ResendReque
 		err = r.CommitLinkTombstones(ctx, response.Partition, response.PendingMarkers)
 	}
 	if err != nil || response.ErasedLinks == "" {
-		return err
+		return response, err
 	}
-	return r.ReportErasedLinks(ctx, response.ErasedLinks)
+	return response, r.ReportErasedLinks(ctx, response.ErasedLinks)
 }
 
 // checkReplayedBatch fails if the leader has replayed the response of a batch that the local map declares lost. The holder would delete its last copy.

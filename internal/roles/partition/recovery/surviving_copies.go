@@ -88,10 +88,10 @@ func (r recoveredLog) isDeclaredLost(offset logpos.Offset) bool {
 	return containsOffset(r.partition.LostBatches, offset) && (offset <= r.partition.LostThrough || gap.Contains(offset))
 }
 
-// mayDuplicate reports whether the rows at offset may be stored, although the leader ignores their idempotency
+// mayDuplicate reports whether the rows at offset may be stored, although the leader lacks or ignores their idempotency
 // record. That follows from conflicting histories, of which nothing tells which one storage has taken.
 func (r recoveredLog) mayDuplicate(offset logpos.Offset, isAbsentFromLog bool) bool {
-	if !containsOffset(r.partition.LostBatches, offset) || r.isDeclaredLost(offset) {
+	if !containsOffset(r.partition.LostBatches, offset) && !containsOffset(r.partition.ConflictingBatches, offset) || r.isDeclaredLost(offset) {
 		return false
 	}
 	seed := r.findSeed(partitionrpc.GetRecoveryCount(offset))
@@ -161,6 +161,9 @@ func readRecoveredLog(ctx context.Context, log *raftlog.Log) (recoveredLog, erro
 // with an idempotency record. Drops and other batches would count twice, so they are resent only if they are certainly absent.
 func (r Resender) resendEntryCopy(ctx context.Context, log *raftlog.Log, recovered recoveredLog, entry entryCopy) error {
 	isAbsent := recovered.lacksEntry(entry)
+	if recovered.isConflicting(entry.Offset, isAbsent) {
+		return r.resendConflictingEntry(ctx, log, entry)
+	}
 	if !isAbsent && recovered.isPartlyLost(entry) {
 		return r.returnLostRows(ctx, log, recovered.partition, entry)
 	}

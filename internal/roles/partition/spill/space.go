@@ -18,7 +18,7 @@ var errNoSpillSpace = fmt.Errorf("the remaining disk space is kept for the log, 
 
 // checkSpillSpace fails if a segment of sizeBytes would take the space that the log of a follower needs.
 func (w *Writer) checkSpillSpace(sizeBytes int) error {
-	if w.log.Disk.AvailableBytes()-int64(sizeBytes) < w.getLogHeadroomBytes() {
+	if w.log.Disk.AvailableBytes() < w.getLogHeadroomBytes()+int64(sizeBytes) {
 		return errNoSpillSpace
 	}
 	return nil
