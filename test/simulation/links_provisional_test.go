@@ -205,6 +205,26 @@ func loseProvisionalEntries(i simulator.Injector) {
 	p.requireTraceCount(2, false)
 }
 
+// loseEntriesBehindAnOpenDiscovery requires complete reads while the discovery of an earlier erasure does not end.
+func loseEntriesBehindAnOpenDiscovery(i simulator.Injector) {
+	p := prepareProvisionalTraces(i)
+	releaseStorage := holdRoleDown(i, cluster.RoleStorage)
+	undiscovered := linkedSubject
+	undiscovered.Value = "undiscovered-7"
+	simulator.RuleChange{Injector: i}.FileErasure(undiscovered)
+	lateTrace{i, 4}.sendRoot(http.StatusOK)
+	i.Sleep(8 * time.Second)
+	restore := snapshotControllers(i)
+	startStorage := p.sendRootsWithoutStorage()
+	restore()
+	i.Sleep(15 * time.Second)
+	p.requireTraceCount(0, true)
+	releaseStorage()
+	startStorage()
+	defer i.HoldStep("erasure.advance_discovered")()
+	p.requireTraceCount(2, false)
+}
+
 // restartAfterAnIdleEpoch requires a partial read from the spill, which a read barrier would prevent.
 func restartAfterAnIdleEpoch(i simulator.Injector) {
 	p := prepareProvisionalTraces(i)
@@ -270,4 +290,7 @@ func init() {
 			HasDedicatedCollectors: true, HasDedicatedControllers: true, Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: finish,
 		}
 	}
+	behindErasures := scenarios["provisional-entries-rolled-back"]
+	behindErasures.Finish, behindErasures.HasFixedRules = loseEntriesBehindAnOpenDiscovery, true
+	scenarios["provisional-entries-behind-erasures"] = behindErasures
 }

@@ -33,6 +33,7 @@ const linkHorizon, retention = 2 * time.Minute, 4 * time.Minute
 type fakeFinder struct {
 	// isBlocked makes a pass wait for its context, as it does for partitions that do not start.
 	isBlocked                    atomic.Bool
+	isCommitting                 atomic.Bool
 	mutex                        sync.Mutex
 	links                        []tombstone.Link
 	oldestPending, unreadThrough time.Duration
@@ -79,6 +80,19 @@ func (f *fakeFinder) FindLinks(ctx context.Context, request discovery.Request) (
 	} else if err := request.ScanQueuedMarkers(func([]link.Marker) {}); err != nil {
 		return discovery.Cursor{}, err
 	}
+	return discovery.Cursor{}, f.commitReachedLinks(ctx, request)
+}
+
+func (f *fakeFinder) ResolveLoggedMarkers(ctx context.Context, request discovery.Request) error {
+	return f.commitReachedLinks(ctx, request)
+}
+
+// commitReachedLinks commits each link once, as the mask of a real pass does.
+func (f *fakeFinder) commitReachedLinks(ctx context.Context, request discovery.Request) (err error) {
+	for !f.isCommitting.CompareAndSwap(false, true) {
+		time.Sleep(time.Millisecond)
+	}
+	defer f.isCommitting.Store(false)
 	var found discovery.Findings
 	isReached := func(link tombstone.Link) bool { return link.Erasure <= request.Through }
 	f.update(func() {
@@ -87,11 +101,11 @@ func (f *fakeFinder) FindLinks(ctx context.Context, request discovery.Request) (
 	})
 	if len(found.Links) > 0 {
 		if _, err := request.Commit(ctx, found); err != nil {
-			return discovery.Cursor{}, err
+			return err
 		}
 		f.update(func() { f.links = slices.DeleteFunc(f.links, isReached) })
 	}
-	return discovery.Cursor{}, err
+	return err
 }
 
 func (f *fakeFinder) FindSubjects(_ context.Context, request discovery.SubjectRequest) (subjectsByHash map[uint64][]record.Owner, err error) {

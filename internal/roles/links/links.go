@@ -25,6 +25,7 @@ type Finder interface {
 	FindLinks(ctx context.Context, request discovery.Request) (discovery.Cursor, error)
 	FindSubjects(ctx context.Context, request discovery.SubjectRequest) (map[uint64][]record.Owner, error)
 	ResolveMarkers(ctx context.Context, request discovery.MarkerRequest) error
+	ResolveLoggedMarkers(ctx context.Context, request discovery.Request) error
 	InvalidateOwners(ctx context.Context, request discovery.Request, subjects []byte) error
 	GetUnreadThrough() (arrival time.Duration, mayHaveUnreadRows bool)
 }
@@ -52,6 +53,7 @@ func Register(components ledger.Components, config Config) *Searcher {
 	searcher, group := &Searcher{Components: components, config: config}, components.Group
 	searcher.registerMetrics()
 	group.RunWhileLeader(searcher.runDiscovery)
+	group.RunWhileLeader(searcher.runBarrierSearches)
 
 	lateLinks := newLateLinkResolver(searcher)
 	control.HandleOnLeader(group, resolveMarkersMethod, lateLinks.handleResolveMarkers)

@@ -27,17 +27,9 @@ func (d *discoverer) findLinks(ctx context.Context, request discovery.Request, h
 		request.Cursor = request.Cursor.SkipQueuedMarkers()
 	}
 	var skippedThrough uint64
-	request.ScanQueuedMarkers = func(visit func([]link.Marker)) error {
-		state, err := ledger.ReadProvisionalState(d.Group)
-		if err != nil {
-			return err
-		}
-		var markers []link.Marker
-		return ledger.ScanProvisionalGroups(d.Group, state.RemovedCount, func(entries provisional.Entries, through uint64) bool {
-			markers, skippedThrough = entries.AppendMarkers(markers[:0]), through
-			visit(markers)
-			return true
-		})
+	request.ScanQueuedMarkers = func(visit func([]link.Marker)) (err error) {
+		skippedThrough, err = d.scanQueuedMarkers(visit)
+		return err
 	}
 	request.ReadRules = d.readRules
 	cursor, err := d.config.Finder.FindLinks(ctx, request)
@@ -52,6 +44,21 @@ func (d *discoverer) findLinks(ctx context.Context, request discovery.Request, h
 	// This pass either resolves the markers, or names what blocks their search.
 	request.ScanQueuedMarkers, request.Head = nil, max(request.Head, d.Ledger.Head())
 	return d.config.Finder.FindLinks(ctx, request)
+}
+
+// scanQueuedMarkers visits the markers of the provisional entries, and returns the number of the last one, or 0.
+func (s *Searcher) scanQueuedMarkers(visit func([]link.Marker)) (lastNumber uint64, _ error) {
+	state, err := ledger.ReadProvisionalState(s.Group)
+	if err != nil {
+		return 0, err
+	}
+	var markers []link.Marker
+	err = ledger.ScanProvisionalGroups(s.Group, state.RemovedCount, func(entries provisional.Entries, through uint64) bool {
+		markers, lastNumber = entries.AppendMarkers(markers[:0]), through
+		visit(markers)
+		return true
+	})
+	return lastNumber, err
 }
 
 // waitForRemoval reports whether the provisional entries through the number through were removed before the queue stalled.

@@ -270,7 +270,7 @@ func (w *Writer) expireLinks(request *UptimeRequest) error {
 }
 
 // appendBarrier appends an empty entry. Each partition logs it after the markers that it has
-// acknowledged, so a discovery through that entry settles them. Reads wait for that discovery.
+// acknowledged, so a search through that entry settles them. Reads wait for that search.
 func (w *Writer) appendBarrier(*struct{}) error {
 	w.State.Links.BarrierSequence = w.State.Head.Sequence + 1
 	return w.SkipSequences(w.State.Links.BarrierSequence)

@@ -74,6 +74,7 @@ type Commands struct {
 	SetUnscannedSince     control.Command[UptimeRequest, struct{}]
 	ExpireLinks           control.Command[UptimeRequest, struct{}]
 	AppendBarrier         control.Command[struct{}, struct{}]
+	EndBarrier            control.Command[EndBarrierRequest, struct{}]
 	HoldCompletions       control.Command[BlockRequest, struct{}]
 	UpdateRetainedLinks   control.Command[RetainedLinksUpdate, struct{}]
 	AddReplicatedLinks    control.Command[store.ReplicatedLinkBatch, struct{}]
@@ -107,6 +108,7 @@ func (r *Replica) registerCommands(group *control.Group) {
 		SetUnscannedSince:     registerLinkCommand(r, group, "erasure.set_unscanned_since", (*Writer).setUnscannedSince),
 		ExpireLinks:           registerLinkCommand(r, group, "erasure.expire_links", (*Writer).expireLinks),
 		AppendBarrier:         registerLinkCommand(r, group, "erasure.append_barrier", (*Writer).appendBarrier),
+		EndBarrier:            registerLinkCommand(r, group, "erasure.end_barrier", (*Writer).endBarrier).WithGate(BarrierSearchGate),
 		HoldCompletions:       registerLinkCommand(r, group, "erasure.hold_completions", (*Writer).blockCompletions),
 		UpdateRetainedLinks:   registerLinkCommand(r, group, "erasure.update_retained_links", (*Writer).updateRetainedLinks),
 		AddReplicatedLinks:    registerLinkCommand(r, group, "erasure.deposit_links", (*Writer).addReplicatedLinks),

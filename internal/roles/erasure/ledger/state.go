@@ -26,9 +26,9 @@ type RelocatedRange struct {
 // HasOpenRelocation reports whether an erasure that a restore has added from a fork is still open.
 func (s State) HasOpenRelocation() bool { return !s.Completed.Covers(s.Relocated.Stamp) }
 
-// GetOpenBarrier returns the sequence of the last read barrier, or 0 once its discovery has ended.
+// GetOpenBarrier returns the sequence of the last read barrier, or 0 once it has ended.
 func (s State) GetOpenBarrier() logpos.Sequence {
-	if s.Links.BarrierSequence <= s.GetLastDiscovered() {
+	if s.Links.BarrierSequence <= max(s.GetLastDiscovered(), s.Links.SearchedBarrier) {
 		return 0
 	}
 	return s.Links.BarrierSequence
@@ -84,8 +84,10 @@ type linkState struct {
 	DerivedThrough logpos.Sequence `json:"derived_through,omitempty"`
 	// OutdatedThrough is discovery.History.OutdatedThrough for the rule changes through Discovered, without a margin.
 	OutdatedThrough time.Duration `json:"outdated_through,omitempty"`
-	// BarrierSequence is the last read barrier: reads wait until discovery has passed it.
+	// BarrierSequence is the last read barrier: reads wait until Discovered or SearchedBarrier has reached it.
 	BarrierSequence logpos.Sequence `json:"barrier_sequence,omitempty"`
+	// SearchedBarrier is the highest EndBarrierRequest.Sequence.
+	SearchedBarrier logpos.Sequence `json:"searched_barrier,omitzero" gate:"erasure.barrier_search"`
 	// LostAt is the time of the last report of a damaged file of derived links or CompleteRequest with HasLostLinks, in Unix nanoseconds.
 	LostAt int64 `json:"lost_at,omitempty"`
 	// HeldThrough is the head at the last blockCompletions: nothing completes until discovery has passed it.

@@ -107,21 +107,19 @@ func (r *HeadReader) ReadHead(ctx context.Context) (logpos.Sequence, error) {
 	}
 	if wait, isOptional := ctx.Value(barrierWaitKey{}).(*BarrierWait); isOptional {
 		var sequence logpos.Sequence
-		sequence, wait.Err = r.waitForBarrier(ctx, head, wait.Timeout)
+		sequence, wait.Err = r.waitForBarrier(ctx, head, 0, wait.Timeout)
 		return max(sequence, head.Sequence), nil
 	}
-	return r.waitForBarrier(ctx, head, ledger.ReadTimeout)
+	return r.waitForBarrier(ctx, head, 0, ledger.ReadTimeout)
 }
 
 // ReadDiscoveredHead is ReadHead that also covers the link tombstones of every erasure filed before the call.
 func (r *HeadReader) ReadDiscoveredHead(ctx context.Context) (logpos.Sequence, error) {
-	shared, err := r.readSharedHead(ctx, true)
+	head, err := r.readSharedHead(ctx, true)
 	if err != nil {
 		return 0, err
 	}
-	head := *shared
-	head.BarrierSequence = head.Sequence
-	return r.waitForBarrier(ctx, &head, 2*ledger.ReadTimeout)
+	return r.waitForBarrier(ctx, head, head.Sequence, 2*ledger.ReadTimeout)
 }
 
 // BarrierWait limits the wait of one ReadHead for a read barrier to Timeout. If that ends first, the
@@ -138,12 +136,12 @@ func WithBarrierWait(ctx context.Context, wait *BarrierWait) context.Context {
 	return context.WithValue(ctx, barrierWaitKey{}, wait)
 }
 
-// waitForBarrier returns the head sequence once discovery has passed the read barrier of head. Only then does it apply
-// the provisional entries: the barrier may stand for entries which this node has and the controllers have lost.
-func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, timeout time.Duration) (_ logpos.Sequence, err error) {
+// waitForBarrier returns the head sequence once the read barrier of head has ended, and discovery has reached minDiscovered. Only then
+// does it apply the provisional entries: the barrier may stand for entries which this node has and the controllers have lost.
+func (r *HeadReader) waitForBarrier(ctx context.Context, head *Head, minDiscovered logpos.Sequence, timeout time.Duration) (_ logpos.Sequence, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for barrier := head.BarrierSequence; head.Discovered < barrier || head.MayLackLinks; {
+	for barrier := head.BarrierSequence; max(head.Discovered, head.SearchedBarrier) < barrier || head.Discovered < minDiscovered || head.MayLackLinks; {
 		previous := head
 		if err = platform.Sleep(ctx, barrierPollInterval); err == nil {
 			head, err = r.readSharedHead(ctx, true)

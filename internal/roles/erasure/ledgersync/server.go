@@ -33,9 +33,10 @@ type Head struct {
 	Sequence       logpos.Sequence `json:"sequence"`
 	PartitionCount int             `json:"partition_count"`
 	LayoutVersion  layout.Version  `json:"layout_version"`
-	// A read waits until Discovered has reached BarrierSequence.
+	// A read waits until Discovered or SearchedBarrier has reached BarrierSequence.
 	BarrierSequence logpos.Sequence `json:"barrier_sequence,omitempty"`
 	Discovered      logpos.Sequence `json:"discovered,omitempty"`
+	SearchedBarrier logpos.Sequence `json:"searched_barrier,omitzero" gate:"erasure.barrier_search"`
 	// MayLackLinks is set while the controllers may have lost an acknowledged late link. It acts as an open read barrier.
 	MayLackLinks bool `json:"may_lack_links,omitempty"`
 	// Provisional continues the version in the request. It has no hashes without headRequest.NeedsEntries.
@@ -92,7 +93,7 @@ func readHeadOnLeader(ctx context.Context, components ledger.Components, request
 		state, stateError := ledger.ReadState(reader)
 		queue, queueError := ledger.ReadProvisionalState(reader)
 		head.Sequence, head.BarrierSequence, head.Discovered = state.Head.Sequence, state.Links.BarrierSequence, state.GetLastDiscovered()
-		head.MayLackLinks = lacksWitnesses || queue.MayLackEntries
+		head.SearchedBarrier, head.MayLackLinks = state.Links.SearchedBarrier, lacksWitnesses || queue.MayLackEntries
 		known := queue.Version
 		if request.NeedsEntries {
 			known = request.Known

@@ -179,6 +179,8 @@ type pass struct {
 	recordArrivals *arrivalRange
 	// recordOffsets, unless nil, replaces offsets for those records.
 	recordOffsets []logpos.Offset
+	// resolvesOnlyMarkers makes the pass leave the subjects in its traces to their discovery.
+	resolvesOnlyMarkers bool
 	// foundMarkers holds the pending markers that any other pass has yet to settle.
 	foundMarkers []record.Row
 	// subjects is readRequest.Subjects, and storedOwners has those of them that records carry.
@@ -208,18 +210,31 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 	} else {
 		p.expiredOffsets = map[cluster.PartitionID]logpos.Offset{}
 	}
-	queued, err := p.listQueuedMarkers()
-	if err != nil {
+	hasQueuedMarker, err := p.resolveSelectedRows(ctx, start)
+	if err != nil || p.hasDeferredMarker {
 		return request.Cursor, err
 	}
+	end := Cursor{round: round, offsets: p.offsets}
+	if hasQueuedMarker {
+		request.Cursor.afterQueue = &end
+		return request.Cursor, nil
+	}
+	return end, nil
+}
+
+// resolveSelectedRows resolves the traces of the link rows after start that have a pending marker or a subject of p.
+func (p *pass) resolveSelectedRows(ctx context.Context, start Cursor) (hasQueuedMarker bool, _ error) {
+	queued, err := p.listQueuedMarkers()
+	if err != nil {
+		return false, err
+	}
 	var resolveError error
-	hasQueuedMarker := false
 	_, err = p.readRows(ctx, readRequest{}, start, func(found *row) error {
 		if queued.coversRow(found) {
 			hasQueuedMarker = true
 			return resolveError
 		}
-		if p.traces = append(p.traces, found.trace); len(p.traces) >= f.bufferedTraceCount && resolveError == nil {
+		if p.traces = append(p.traces, found.trace); len(p.traces) >= p.bufferedTraceCount && resolveError == nil {
 			resolveError = p.resolveBufferedTraces(ctx)
 		}
 		return resolveError
@@ -230,15 +245,7 @@ func (f *Finder) FindLinks(ctx context.Context, request Request) (Cursor, error)
 	if err == nil {
 		err = p.checkExpiredSpills()
 	}
-	if err != nil || p.hasDeferredMarker {
-		return request.Cursor, err
-	}
-	end := Cursor{round: round, offsets: p.offsets}
-	if hasQueuedMarker {
-		request.Cursor.afterQueue = &end
-		return request.Cursor, nil
-	}
-	return end, nil
+	return hasQueuedMarker, err
 }
 
 // checkExpiredSpills fails while the spill of a follower has rows whose link rows no readable copy has (I13).
@@ -324,6 +331,9 @@ func collectEvidence(summariesByTrace map[record.TraceDigest]*evidence) func(*ro
 
 // resolveTraces reads all link rows of the sorted traces, and returns the tombstones that they lack.
 func (p *pass) resolveTraces(ctx context.Context, traces []record.TraceDigest) (found Findings, err error) {
+	if p.resolvesOnlyMarkers {
+		return found, p.collectMarkers(ctx, traces)
+	}
 	request, written := readRequest{Traces: encodeHashes(traces)}, p.sliceWrittenMarkers(traces)
 	summaries, summariesByTrace := newSummaries(len(traces)), make(map[record.TraceDigest]*evidence, len(traces))
 	for index, trace := range traces {
