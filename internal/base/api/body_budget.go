@@ -14,6 +14,8 @@ const (
 	bodyBudgetBytes = 64 << 20
 	// The usual request fits in unchargedBodyBytes, so stalled uploads refuse none.
 	unchargedBodyBytes = 4 << 10
+	// unchargedDecodedBytes covers the values of such a request.
+	unchargedDecodedBytes = 32 << 10
 	// maxBodyChargeBytes lets the four largest erasure files leave half of the budget.
 	maxBodyChargeBytes = 8 << 20
 )
@@ -26,6 +28,8 @@ type budgetedBody struct {
 	io.ReadCloser
 	totalBytes             *atomic.Int64
 	readBytes, chargeBytes int64
+	// values is nil unless the body is JSON.
+	values *jsonCounter
 }
 
 func newBudgetedBody(w http.ResponseWriter, r *http.Request, maxBytes int64) *budgetedBody {
@@ -42,7 +46,17 @@ func (b *budgetedBody) Read(buffer []byte) (int, error) {
 	}
 	count, err := b.ReadCloser.Read(buffer)
 	b.readBytes += int64(count)
-	b.setCharge(min(max(b.readBytes-unchargedBodyBytes, 0), maxBodyChargeBytes))
+	usedBytes := b.readBytes
+	if b.values != nil {
+		if err := b.values.addText(buffer[:count]); err != nil {
+			// A client that is still sending would get a reset instead of the error.
+			b.setCharge(0)
+			_, _ = io.Copy(io.Discard, b.ReadCloser)
+			return 0, err
+		}
+		usedBytes = max(usedBytes, b.values.estimateDecodedBytes()-unchargedDecodedBytes)
+	}
+	b.setCharge(min(max(usedBytes-unchargedBodyBytes, 0), maxBodyChargeBytes))
 	return count, err
 }
 

@@ -76,13 +76,14 @@ func WriteError(w http.ResponseWriter, _ *http.Request, err error) {
 }
 
 // DecodeJSON decodes a body of at most maxBytes that holds one JSON value into
-// value. It refuses unknown fields, and decodes a number into an interface as a
+// value. It refuses unknown fields and more values than a jsonCounter allows, and decodes a number into an interface as a
 // json.Number. Its errors are status errors without any value of the body,
 // except those that an UnmarshalJSON method returns as a *status.Error.
 func DecodeJSON(w http.ResponseWriter, r *http.Request, maxBytes int64, value any) error {
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A test recorder has no deadlines.
 	body := newBudgetedBody(w, r, maxBytes)
+	body.values = newJSONCounter(maxBytes)
 	defer body.setCharge(0)
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()

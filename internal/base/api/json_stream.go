@@ -46,6 +46,9 @@ func (s *JSONStream) AddEncoded(appendJSON func(dst []byte) []byte) {
 	}
 }
 
+// HasFailed reports whether s discards what is added.
+func (s *JSONStream) HasFailed() bool { return s.err != nil }
+
 // AddText adds text, which is a piece of JSON.
 func (s *JSONStream) AddText(text string) {
 	s.AddEncoded(func(dst []byte) []byte { return append(dst, text...) })

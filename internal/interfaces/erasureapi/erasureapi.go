@@ -219,6 +219,9 @@ func (h *handlers) addRules(w http.ResponseWriter, r *http.Request) error {
 	if err := api.DecodeJSON(w, r, maxRequestBytes, &addition); err != nil {
 		return err
 	}
+	if err := addition.CheckValuePatternSizes(); err != nil {
+		return err
+	}
 	rules, err := h.ledger.AddRules(r.Context(), addition.Rules)
 	if err == nil {
 		err = h.ledger.WaitForRules(r.Context(), logpos.Sequence(rules.Version))

@@ -30,12 +30,6 @@ type titleRow struct {
 	fields []string
 }
 
-func newCSVReader(text string, delimiter rune) *csv.Reader {
-	input := csv.NewReader(strings.NewReader(text))
-	input.Comma, input.FieldsPerRecord, input.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
-	return input
-}
-
 func (r *fileReader) isHeader(fields []string) bool {
 	return slices.ContainsFunc(fields, r.isSubjectColumn)
 }
@@ -49,8 +43,8 @@ func (r *fileReader) isHeaderlessRow(fields []string, delimiter rune) bool {
 }
 
 // findHeader returns a reader that has consumed the header. The delimiter is the
-// one that yields the earliest header, then the one that yields the most columns.
-func (r *fileReader) findHeader(text string) (input *csv.Reader, header []string, titleRows []titleRow) {
+// one that yields the earliest header, then the one that yields the most columns. sizeErr matters only without a header.
+func (r *fileReader) findHeader(text string) (input *csvReader, header []string, titleRows []titleRow, sizeErr error) {
 	headerLine := 0
 	for _, delimiter := range csvDelimiters {
 		candidate := newCSVReader(text, delimiter)
@@ -58,6 +52,9 @@ func (r *fileReader) findHeader(text string) (input *csv.Reader, header []string
 		for len(skipped) <= maxTitleRowCount {
 			fields, err := candidate.Read()
 			if errors.Is(err, io.EOF) {
+				break
+			} else if errors.Is(err, errTooManySeparators) {
+				sizeErr = err
 				break
 			}
 			if err == nil && r.isHeader(fields) {
@@ -70,15 +67,26 @@ func (r *fileReader) findHeader(text string) (input *csv.Reader, header []string
 				break
 			}
 			if parseError, isInvalid := errors.AsType[*csv.ParseError](err); isInvalid {
-				lines := strings.SplitN(text, "\n", parseError.Line+1)
-				skipped = append(skipped, titleRow{parseError.StartLine, []string{strings.Join(lines[parseError.StartLine-1:min(parseError.Line, len(lines))], "\n")}})
+				skipped = append(skipped, titleRow{parseError.StartLine, []string{sliceLines(text, parseError.StartLine, parseError.Line)}})
 			} else if !isBlank(fields) {
 				line, _ := candidate.FieldPos(0)
 				skipped = append(skipped, titleRow{line, fields})
 			}
 		}
 	}
-	return input, header, titleRows
+	return input, header, titleRows, sizeErr
+}
+
+// sliceLines returns the lines of text from firstLine through lastLine, which count from 1, without the last line break.
+func sliceLines(text string, firstLine, lastLine int) string {
+	for range firstLine - 1 {
+		_, text, _ = strings.Cut(text, "\n")
+	}
+	rest := text
+	for range lastLine - firstLine + 1 {
+		_, rest, _ = strings.Cut(rest, "\n")
+	}
+	return strings.TrimSuffix(text[:len(text)-len(rest)], "\n")
 }
 
 func (r *fileReader) readCSV(text string) ([]fileRow, error) {
@@ -89,11 +97,13 @@ func (r *fileReader) readCSV(text string) ([]fileRow, error) {
 		}
 		r.mapDefaultKeyTitle(text)
 	}
-	input, header, titleRows := r.findHeader(text)
+	input, header, titleRows, sizeErr := r.findHeader(text)
 	if r.isHeaderless = input == nil && r.DefaultKey != ""; r.isHeaderless {
 		return r.readHeaderless(text)
 	}
-	if input == nil {
+	if input == nil && sizeErr != nil {
+		return nil, sizeErr
+	} else if input == nil {
 		return nil, r.newMissingHeaderError(text)
 	}
 	headerLine, _ := input.FieldPos(0)
@@ -129,7 +139,7 @@ func (r *fileReader) readHeaderless(text string) ([]fileRow, error) {
 }
 
 // readRecords reads the rest of input. A row needs the first minFieldCount columns of l.header.
-func (l *tableLayout) readRecords(input *csv.Reader, minFieldCount int) ([]fileRow, error) {
+func (l *tableLayout) readRecords(input *csvReader, minFieldCount int) ([]fileRow, error) {
 	for _, name := range l.header {
 		l.headerMeanings[name] = l.findMeaning(name)
 	}
@@ -138,6 +148,8 @@ func (l *tableLayout) readRecords(input *csv.Reader, minFieldCount int) ([]fileR
 		fields, err := input.Read()
 		if errors.Is(err, io.EOF) {
 			return rows, nil
+		} else if errors.Is(err, errTooManySeparators) {
+			return nil, fmt.Errorf("after line %d: %w", l.previousEndLine, err)
 		} else if err != nil {
 			return nil, err
 		}
@@ -160,7 +172,9 @@ func (l *tableLayout) readRecords(input *csv.Reader, minFieldCount int) ([]fileR
 					l.previousFields = fields
 				}
 			}
-			rows = append(rows, row)
+			if rows = append(rows, row); l.subjectCount > maxFileSubjectCount {
+				return nil, errTooManySubjects
+			}
 		}
 		lastFieldLine, _ := input.FieldPos(len(fields) - 1)
 		l.previousEndLine = lastFieldLine + strings.Count(fields[len(fields)-1], "\n")

@@ -17,6 +17,9 @@ func (r *fileReader) readJSONLines(text string) ([]fileRow, error) {
 	for line := range strings.Lines(text) {
 		lineNumber++
 		if line = strings.TrimSpace(line); line != "" {
+			if countSeparators(line) > maxRowSeparatorCount {
+				return nil, fmt.Errorf("line %d: %w", lineNumber, errTooManySeparators)
+			}
 			row := fileRow{line: lineNumber}
 			if !json.Valid([]byte(line)) || line[0] != '{' {
 				row.err = errors.New("it is not one complete JSON object")
@@ -28,6 +31,8 @@ func (r *fileReader) readJSONLines(text string) ([]fileRow, error) {
 			}
 			if rows = append(rows, row); len(rows) > client.MaxErasureFileRowCount {
 				return nil, errTooManyRows
+			} else if r.subjectCount > maxFileSubjectCount {
+				return nil, errTooManySubjects
 			}
 		}
 	}

@@ -46,12 +46,12 @@ func (l *tableLayout) listMisplacedRows(titleRows []titleRow, rows []fileRow) (m
 
 // splitAtAnyDelimiter returns the cells of text between line breaks and csvDelimiters, without their spaces and quotes.
 func splitAtAnyDelimiter(text string) []string {
-	cells := strings.Split(strings.Map(func(character rune) rune {
+	cells := strings.SplitN(strings.Map(func(character rune) rune {
 		if slices.Contains(csvDelimiters, character) {
 			return '\n'
 		}
 		return character
-	}, text), "\n")
+	}, text), "\n", 2*maxRowSeparatorCount)
 	for index := range cells {
 		cells[index] = strings.TrimRight(strings.TrimLeft(cells[index], ` ="'`), ` "`)
 	}

@@ -80,6 +80,8 @@ type fileReader struct {
 	// isHeaderless is set if the columns are those that DefaultKey implies.
 	isHeaderless bool
 	notes        []string
+	// subjectCount is the sum over the rows so far.
+	subjectCount int
 }
 
 // readFile parses request.Content as CSV or JSON Lines. A row that is ambiguous gets an error of its own.
@@ -267,6 +269,7 @@ func newUnknownColumnError(names ...string) error {
 func (r *fileReader) addCells(request *client.ErasureRequest, cells []cell) error {
 	var pair client.Subject
 	var subjectError error
+	defer func(earlierCount int) { r.subjectCount += len(request.Subjects) - earlierCount }(len(request.Subjects))
 	for _, current := range cells {
 		text := strings.TrimSpace(current.text)
 		switch meaning := r.findMeaning(current.name); {

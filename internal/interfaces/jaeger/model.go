@@ -40,40 +40,17 @@ const (
 	scopeName, scopeVersion                           = 1, 2
 )
 
-// The JSON model of the classic API. Times and durations are in microseconds.
-type (
-	process struct {
-		ServiceName string `json:"serviceName"`
-		Tags        []tag  `json:"tags"`
-	}
-	span struct {
-		TraceID       string      `json:"traceID"`
-		SpanID        string      `json:"spanID"`
-		OperationName string      `json:"operationName"`
-		References    []reference `json:"references"`
-		StartTime     uint64      `json:"startTime"`
-		Duration      uint64      `json:"duration"`
-		Tags          []tag       `json:"tags"`
-		Logs          []spanLog   `json:"logs"`
-		ProcessID     string      `json:"processID"`
-	}
-	reference struct {
-		RefType string `json:"refType"`
-		TraceID string `json:"traceID"`
-		SpanID  string `json:"spanID"`
-	}
-	spanLog struct {
-		Timestamp uint64 `json:"timestamp"`
-		Fields    []tag  `json:"fields"`
-	}
-	tag struct {
-		Key   string `json:"key"`
-		Type  string `json:"type"`
-		Value any    `json:"value"`
-	}
-)
+// maxWholeTagBytes is the longest text of a tag that is encoded in one piece.
+const maxWholeTagBytes = 64 << 10
 
-// convertTraces returns an encoder that converts one span at a time.
+// tag is a key and a value in the JSON model of the classic API.
+type tag struct {
+	Key   string `json:"key"`
+	Type  string `json:"type"`
+	Value any    `json:"value"`
+}
+
+// convertTraces returns an encoder that converts one tag, log or reference at a time. The JSON of a span can have 35 times its size.
 func convertTraces(traces [][]record.Row, err error) (any, error) {
 	return compat.Encoder(func(s *api.JSONStream) {
 		api.AddJSONArray(s, traces, func(rows *[]record.Row) { addTrace(s, *rows) })
@@ -95,7 +72,7 @@ func addTrace(s *api.JSONStream, rows []record.Row) {
 			processID = "p" + strconv.Itoa(len(processIDs)+1)
 			processIDs[string(row.Resource)], resources = processID, append(resources, row.Resource)
 		}
-		s.AddValue(convertSpan(row, traceID, processID))
+		addSpan(s, row, traceID, processID)
 	})
 	s.AddText(`,"processes":{`)
 	for index, resource := range resources {
@@ -103,84 +80,151 @@ func addTrace(s *api.JSONStream, rows []record.Row) {
 			s.AddText(",")
 		}
 		s.AddText(`"` + processIDs[string(resource)] + `":`)
-		s.AddValue(convertResource(resource))
+		addProcess(s, resource)
 	}
 	s.AddText("}}")
 }
 
-func convertResource(resource []byte) process {
-	converted := process{ServiceName: getServiceName(resource), Tags: []tag{}}
+// jsonList adds the elements of an array, whose brackets its creator adds.
+type jsonList struct {
+	*api.JSONStream
+	hasElements bool
+}
+
+// beginElement precedes each element.
+func (l *jsonList) beginElement() {
+	if l.hasElements {
+		l.AddText(",")
+	}
+	l.hasElements = true
+}
+
+func (l *jsonList) addTag(added tag) {
+	l.beginElement()
+	text, isText := added.Value.(string)
+	if len(added.Key)+len(text) <= maxWholeTagBytes {
+		l.AddValue(added)
+		return
+	}
+	l.AddText(`{"key":`)
+	l.AddString(added.Key)
+	l.AddText(`,"type":"` + added.Type + `","value":`)
+	if isText {
+		l.AddString(text)
+	} else {
+		l.AddValue(added.Value)
+	}
+	l.AddText("}")
+}
+
+// addTextTag omits an empty value.
+func (l *jsonList) addTextTag(key, value string) {
+	if value != "" {
+		l.addTag(tag{key, "string", value})
+	}
+}
+
+// addReference omits one without both IDs, which are hexadecimal.
+func (l *jsonList) addReference(referenceType, traceID, spanID string) {
+	if traceID != "" && spanID != "" {
+		l.beginElement()
+		l.AddText(`{"refType":"` + referenceType + `","traceID":"` + traceID + `","spanID":"` + spanID + `"}`)
+	}
+}
+
+func addProcess(s *api.JSONStream, resource []byte) {
+	s.AddText(`{"serviceName":`)
+	s.AddString(getServiceName(resource))
+	s.AddText(`,"tags":[`)
+	tags := jsonList{JSONStream: s}
 	record.ForEachAttribute(record.ResourceAttributes(resource), func(key []byte, value record.Value) bool {
 		if string(key) != "service.name" {
-			converted.Tags = append(converted.Tags, convertAttribute(key, value))
+			tags.addTag(convertAttribute(key, value))
 		}
 		return true
 	})
-	return converted
+	s.AddText("]}")
 }
 
-func convertSpan(row *record.Row, traceID, processID string) span {
-	converted := span{
-		TraceID: traceID, SpanID: hex.EncodeToString(row.SpanID[:]), OperationName: string(row.Name), ProcessID: processID,
-		StartTime: row.Time / 1000, Duration: row.SpanDuration() / 1000, References: []reference{}, Tags: []tag{}, Logs: []spanLog{},
-	}
-	addText := func(key, value string) {
-		if value != "" {
-			converted.Tags = append(converted.Tags, tag{key, "string", value})
+// addSpan adds times and durations in microseconds.
+func addSpan(s *api.JSONStream, row *record.Row, traceID, processID string) {
+	s.AddText(`{"traceID":"` + traceID + `","spanID":"` + hex.EncodeToString(row.SpanID[:]) + `","operationName":`)
+	s.AddString(string(row.Name))
+	s.AddText(`,"references":[`)
+	addReferences(s, row, traceID)
+	s.AddText(`],"startTime":` + strconv.FormatUint(row.Time/1000, 10) + `,"duration":` + strconv.FormatUint(row.SpanDuration()/1000, 10) + `,"tags":[`)
+	addSpanTags(s, row)
+	s.AddText(`],"logs":[`)
+	logs := jsonList{JSONStream: s}
+	for field := range wire.Fields(row.Rest) {
+		if field.Tag.Number() == spanEvents && !s.HasFailed() {
+			logs.beginElement()
+			addEvent(s, field.Payload)
 		}
 	}
+	s.AddText(`],"processID":"` + processID + `"}`)
+}
+
+func addReferences(s *api.JSONStream, row *record.Row, traceID string) {
+	references := jsonList{JSONStream: s}
 	if row.ParentSpanID != [8]byte{} {
-		converted.References = append(converted.References, reference{"CHILD_OF", traceID, hex.EncodeToString(row.ParentSpanID[:])})
+		references.addReference("CHILD_OF", traceID, hex.EncodeToString(row.ParentSpanID[:]))
 	}
+	for field := range wire.Fields(row.Rest) {
+		if field.Tag.Number() == spanLinks {
+			formatID := func(number int) string {
+				return string(expression.AppendID(nil, wire.FindPayload(field.Payload, number)))
+			}
+			references.addReference("FOLLOWS_FROM", formatID(linkTraceID), formatID(linkSpanID))
+		}
+	}
+}
+
+func addSpanTags(s *api.JSONStream, row *record.Row) {
+	tags := jsonList{JSONStream: s}
 	record.ForEachAttribute(row.Attributes, func(key []byte, value record.Value) bool {
-		converted.Tags = append(converted.Tags, convertAttribute(key, value))
+		tags.addTag(convertAttribute(key, value))
 		return true
 	})
 	scope := wire.FindPayload(row.Scope, 1)
-	addText(tagScopeName, string(wire.FindPayload(scope, scopeName)))
-	addText(tagScopeVersion, string(wire.FindPayload(scope, scopeVersion)))
+	tags.addTextTag(tagScopeName, string(wire.FindPayload(scope, scopeName)))
+	tags.addTextTag(tagScopeVersion, string(wire.FindPayload(scope, scopeVersion)))
 	if row.Kind != 0 {
-		addText(tagSpanKind, otlp.KindName(row.Kind))
+		tags.addTextTag(tagSpanKind, otlp.KindName(row.Kind))
 	}
 	if row.Status != 0 {
-		addText(tagStatusCode, strings.ToUpper(otlp.StatusName(row.Status)))
+		tags.addTextTag(tagStatusCode, strings.ToUpper(otlp.StatusName(row.Status)))
 	}
 	if otlp.StatusName(row.Status) == "error" {
-		converted.Tags = append(converted.Tags, tag{tagError, "bool", true})
+		tags.addTag(tag{tagError, "bool", true})
 	}
 	for field := range wire.Fields(row.Rest) {
 		switch field.Tag.Number() {
 		case spanTraceState:
-			addText(tagTraceState, string(field.Payload))
+			tags.addTextTag(tagTraceState, string(field.Payload))
 		case spanStatus:
-			addText(tagStatusMessage, string(wire.FindPayload(field.Payload, statusMessage)))
-		case spanEvents:
-			converted.Logs = append(converted.Logs, convertEvent(field.Payload))
-		case spanLinks:
-			link := reference{
-				"FOLLOWS_FROM", string(expression.AppendID(nil, wire.FindPayload(field.Payload, linkTraceID))),
-				string(expression.AppendID(nil, wire.FindPayload(field.Payload, linkSpanID))),
-			}
-			if link.TraceID != "" && link.SpanID != "" {
-				converted.References = append(converted.References, link)
-			}
+			tags.addTextTag(tagStatusMessage, string(wire.FindPayload(field.Payload, statusMessage)))
 		}
 	}
-	return converted
 }
 
-func convertEvent(event []byte) spanLog {
-	converted := spanLog{Fields: []tag{{tagEvent, "string", string(wire.FindPayload(event, eventName))}}}
+func addEvent(s *api.JSONStream, event []byte) {
+	var nanoseconds uint64
 	for field := range wire.Fields(event) {
-		switch field.Tag.Number() {
-		case eventTime:
-			converted.Timestamp = field.Scalar / 1000
-		case eventAttributes:
-			key, anyValue := record.SplitKeyValue(field.Payload)
-			converted.Fields = append(converted.Fields, convertAttribute(key, record.ParseValue(anyValue)))
+		if field.Tag.Number() == eventTime {
+			nanoseconds = field.Scalar
 		}
 	}
-	return converted
+	s.AddText(`{"timestamp":` + strconv.FormatUint(nanoseconds/1000, 10) + `,"fields":[`)
+	fields := jsonList{JSONStream: s}
+	fields.addTag(tag{tagEvent, "string", string(wire.FindPayload(event, eventName))})
+	for field := range wire.Fields(event) {
+		if field.Tag.Number() == eventAttributes {
+			key, anyValue := record.SplitKeyValue(field.Payload)
+			fields.addTag(convertAttribute(key, record.ParseValue(anyValue)))
+		}
+	}
+	s.AddText("]}")
 }
 
 // convertAttribute writes as text each number that a JavaScript client could not read exactly.

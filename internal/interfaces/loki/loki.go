@@ -87,8 +87,18 @@ func parseTimeRange(r *compat.Request, defaultSince time.Duration) (start, end i
 	return start, end, cmp.Or(endErr, sinceErr, startErr, compat.CheckOrder(start, end))
 }
 
-func handleInstantQuery(ctx context.Context, r *compat.Request) (any, error) {
+// parseQueryParameter charges r for the regular expressions of its result.
+func parseQueryParameter(r *compat.Request) (parsedQuery, error) {
 	parsed, parseErr := parseQuery(r.Form.Get("query"))
+	regexBytes, sizeErr := parsed.regexes.Measure()
+	if err := cmp.Or(parseErr, sizeErr); err != nil {
+		return parsed, err
+	}
+	return parsed, r.Memory.Charge(regexBytes)
+}
+
+func handleInstantQuery(ctx context.Context, r *compat.Request) (any, error) {
+	parsed, parseErr := parseQueryParameter(r)
 	instant, timeErr := getTime(r, "time", r.Now.UnixNano())
 	if err := cmp.Or(parseErr, timeErr); err != nil {
 		return nil, err
@@ -104,7 +114,7 @@ func handleInstantQuery(ctx context.Context, r *compat.Request) (any, error) {
 }
 
 func handleRangeQuery(ctx context.Context, r *compat.Request) (any, error) {
-	parsed, parseErr := parseQuery(r.Form.Get("query"))
+	parsed, parseErr := parseQueryParameter(r)
 	start, end, timeErr := parseTimeRange(r, defaultRange)
 	if err := cmp.Or(parseErr, timeErr); err != nil {
 		return nil, err

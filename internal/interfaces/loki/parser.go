@@ -1,10 +1,8 @@
 package loki
 
 import (
-	"errors"
 	"math"
 	"regexp"
-	"regexp/syntax"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,6 +53,8 @@ type parsedQuery struct {
 	operators          string
 	ranges             []*rangeAggregation
 	isScalar, isSorted bool
+	// regexes has those of the parsers, which this node applies to the lines too.
+	regexes expression.RegexSet
 }
 
 // parser keeps its first error. After it, every token is tokenInvalid, which ends each loop.
@@ -232,6 +232,7 @@ func (p *parser) compileTerm(function expression.Function, text string) term {
 	if err != nil {
 		p.fail(err.Error())
 	}
+	p.regexes.AddKeys(expression.NewComputedKey(function, text))
 	return term{function: function, text: text, compiled: compiled}
 }
 
@@ -260,9 +261,8 @@ func (p *parser) checkLabel(label string) {
 // parseRegex returns an expression that is valid by itself, so that it cannot close a group around it.
 func (p *parser) parseRegex() string {
 	if p.current.kind == tokenString {
-		_, err := syntax.Parse(p.current.text, syntax.Perl)
-		if syntaxError, isInvalid := errors.AsType[*syntax.Error](err); isInvalid {
-			p.fail("invalid regular expression: " + syntaxError.Code.String())
+		if _, _, err := expression.ParseRegex(p.current.text); err != nil {
+			p.fail(err.Error())
 		}
 	}
 	return p.expectKind(tokenString, "a string")

@@ -36,6 +36,7 @@ const (
 	baseEvaluatedSampleCount = 2_000_000
 	baseSlotCount            = 10_000_000
 	baseLabelBytes           = 128 << 20
+	baseRegexBytes           = 48 << 20
 )
 
 var errTierFull = status.Errorf(status.Unavailable, "the node is running its limit of large PromQL requests")

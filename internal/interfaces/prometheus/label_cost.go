@@ -239,7 +239,7 @@ func getStringArgument(argument parser.Expr) string {
 
 // countInstructions returns 0 if pattern is invalid, which the engine reports.
 func countInstructions(pattern string) int {
-	parsed, err := syntax.Parse("^(?s:"+pattern+")$", syntax.Perl)
+	parsed, err := syntax.Parse(anchorPattern(pattern), syntax.Perl)
 	if err != nil {
 		return 0
 	}

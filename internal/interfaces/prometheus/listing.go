@@ -46,6 +46,9 @@ func (h *handlers) parseSelectors(ctx context.Context, r request) ([]selector, e
 	if len(texts) > maxSelectorCount {
 		return nil, status.Errorf(status.InvalidArgument, "the request has %d selectors, expected at most %d", len(texts), maxSelectorCount)
 	}
+	if err := r.admitRegexes(texts...); err != nil {
+		return nil, err
+	}
 	matcherSets, err := h.parser.ParseMetricSelectors(texts)
 	if err != nil {
 		return nil, convertParseError(err)

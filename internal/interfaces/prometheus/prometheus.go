@@ -156,6 +156,9 @@ func (h *handlers) executeRewritten(ctx context.Context, source *queryable, text
 // executeQuery repeats an evaluation that exceeds the small tier.
 func executeQuery(ctx context.Context, source *queryable, text string, newQuery queryConstructor) (any, error) {
 	r := source.request
+	if err := r.admitRegexes(text); err != nil {
+		return nil, err
+	}
 	current := r.getTier()
 	response, err := executeInTier(ctx, current, source, text, newQuery)
 	if current == r.large || !errors.Is(err, errTooManySamples) {

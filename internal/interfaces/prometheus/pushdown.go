@@ -23,7 +23,7 @@ const maxPatternBytes = 2048
 func buildFilters(view *tombstone.View, matchers []*labels.Matcher, isTargetInfo bool) (filters []expression.Filter) {
 	addPattern := func(key expression.Key, pattern string) {
 		if len(pattern) <= maxPatternBytes {
-			filters = append(filters, expression.Filter{Key: key, Operator: expression.Regex, Value: "^(?s:" + pattern + ")$", CompareText: true})
+			filters = append(filters, expression.Filter{Key: key, Operator: expression.Regex, Value: anchorPattern(pattern), CompareText: true})
 		}
 	}
 	for _, matcher := range matchers {

@@ -2,6 +2,7 @@ package subject
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"regexp"
 	"slices"
@@ -10,11 +11,14 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/torvik/tombline/internal/base/regexsize"
 	"github.com/torvik/tombline/internal/base/status"
 )
 
 // maxValuePatternBytes is the longest value_pattern of a key, with all its alternatives.
 const maxValuePatternBytes = 1024
+
+const maxCompiledValuePatternBytes = 1 << 20
 
 // anyValuePattern is the alternative that undoes a value pattern.
 const anyValuePattern = ".+"
@@ -24,7 +28,24 @@ func compileValuePattern(alternatives ...string) (*regexp.Regexp, error) {
 	if len(alternatives) == 0 {
 		return nil, nil
 	}
-	return regexp.Compile(`\A(?:(?:` + strings.Join(alternatives, `)|(?:`) + `))\z`)
+	expression := `\A(?:(?:` + strings.Join(alternatives, `)|(?:`) + `))\z`
+	// Stored rules stay valid beyond the limits of regexsize.
+	_, size, _ := regexsize.Parse(expression)
+	return regexsize.Compile(expression, size)
+}
+
+// CheckValuePatternSizes returns status.InvalidArgument if a value pattern of r is too large for every node to keep. It is
+// for a request, before anything compiles r. Extend must accept the same rules in every release, and reports all other errors.
+func (r Rules) CheckValuePatternSizes() error {
+	for _, rule := range r.Keys {
+		if len(rule.ValuePattern) > maxValuePatternBytes {
+			continue
+		}
+		if _, size, err := regexsize.Parse(rule.ValuePattern); errors.Is(err, regexsize.ErrTooManyClasses) || size.GetCompiledBytes() > maxCompiledValuePatternBytes {
+			return status.Errorf(status.InvalidArgument, "the value_pattern of %q needs more than %d bytes of memory", rule.Key, maxCompiledValuePatternBytes)
+		}
+	}
+	return nil
 }
 
 // checkValuePattern returns status.InvalidArgument unless the value pattern of rule is empty or valid.

@@ -193,7 +193,7 @@ func (e *Engine) Search(ctx context.Context, view *tombstone.View, request query
 		// One node has more than its share of the response. A cancelled request can still read task.
 		unshared := *task
 		unshared.Search.PartitionCount = 0
-		memory.discardUsage()
+		memory.resetUsage(0)
 		result, coverage, err = e.runWithReservation(ctx, &unshared, request.Query, memory)
 	}
 	if err == nil {
@@ -355,7 +355,7 @@ func (e *Engine) runWithReservation(ctx context.Context, task *plan.Task, select
 			result, err = read.AddSpill(ctx, result, partitions)
 		}
 		if err != nil {
-			memory.discardUsage()
+			memory.resetUsage(0)
 			return fanout.Report{}, err
 		}
 		if selected.IsEncodedByRow {

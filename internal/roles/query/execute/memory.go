@@ -139,11 +139,11 @@ func getMemoryOwner(ctx context.Context) context.Context {
 	return ctx
 }
 
-// discardUsage records that the request has dropped all of its results.
-func (r *reservation) discardUsage() {
+// resetUsage records that the request has dropped all but keptBytes.
+func (r *reservation) resetUsage(keptBytes int) {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
-	r.usedBytes = 0
+	r.usedBytes = keptBytes
 }
 
 // shrinkCharge subtracts droppedBytes from the usage of r, and returns any charge above that usage to the budget.

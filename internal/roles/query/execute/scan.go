@@ -57,6 +57,9 @@ type scan struct {
 	busyNanoseconds atomic.Int64
 
 	// mutex guards result, resultBytes, its size in memory, and services while workers run.
+	// regexBytes is the usage of memory without a result.
+	regexBytes int
+
 	mutex       sync.Mutex
 	result      *partialResult
 	resultBytes int
@@ -78,8 +81,16 @@ type page struct {
 	ref *store.PageRef
 }
 
-// compile sets s.program.
+// compile sets s.program, and charges its regular expressions first.
 func (s *scan) compile(task *plan.Task, view *tombstone.View) error {
+	if s.program == nil {
+		var err error
+		if s.regexBytes, err = task.MeasureRegexes(); err != nil {
+			return err
+		} else if err := s.memory.add(s.regexBytes); err != nil {
+			return err
+		}
+	}
 	program, err := plan.Compile(task, view)
 	if err == nil {
 		expression.MonitorRegexes(program.Conditions, s.monitor)
@@ -115,7 +126,7 @@ func (s *scan) runOnce(ctx context.Context) error {
 // discardResult makes the next runOnce start again.
 func (s *scan) discardResult() {
 	if s.hasRun {
-		s.memory.discardUsage()
+		s.memory.resetUsage(s.regexBytes)
 		s.hasRun, s.result, s.resultBytes, s.services, s.minDuration = false, newPartialResult(s.program.Task), 0, store.GroupCounts{}, 0
 	}
 }

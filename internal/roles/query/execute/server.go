@@ -115,11 +115,12 @@ func (s *Server) handleScan(ctx context.Context, caller cluster.NodeID, request 
 			server: s, caller: caller, monitor: s.workers.newMonitor(ctx, writer), writer: writer,
 			pin: request.Pin, result: newPartialResult(request.Task),
 		}
+		scan.memory = reservation{budget: &s.memory, isLookup: request.Task.IsLookup()}
+		defer scan.release()
 		if err := scan.compile(request.Task, view); err != nil {
 			return err
 		}
-		scan.memory = reservation{budget: &s.memory, isLookup: scan.program.IsLookup()}
-		defer scan.release()
+		scan.memory.isLookup = scan.program.IsLookup()
 		if err := scan.openSources(ctx, request); err != nil {
 			return err
 		}

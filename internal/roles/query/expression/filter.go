@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"regexp"
-	"regexp/syntax"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +27,11 @@ type SubjectFilter struct {
 func ResolveFilters(signal record.Signal, filters []Filter, view *tombstone.View) (plain []Filter, subjects []SubjectFilter, _ error) {
 	if filterCount := countFilters(filters); filterCount > MaxFilterCount {
 		return nil, nil, status.Errorf(status.InvalidArgument, "the query has %d filters, expected at most %d", filterCount, MaxFilterCount)
+	}
+	var regexes RegexSet
+	regexes.AddFilters(filters)
+	if _, err := regexes.Measure(); err != nil {
+		return nil, nil, err
 	}
 	for index, filter := range filters {
 		condition, err := CompileFilter(signal, filter)
@@ -75,7 +78,7 @@ type Condition struct {
 	// that text names.
 	number    number
 	hasNumber bool
-	regex     compiledRegex
+	regex     *compiledRegex
 	// monitor is nil unless monitorRegexes has set it, before the first test.
 	monitor *RegexMonitor
 	// instant, unless nil, is the operand of a comparison of times.
@@ -153,24 +156,6 @@ func compileAlternatives(signal record.Signal, alternatives [][]Filter) (*Condit
 		}
 	}
 	return c, nil
-}
-
-func compileRegex(expression string) (compiledRegex, error) {
-	parsed, err := syntax.Parse(expression, syntax.Perl)
-	if err != nil {
-		// The text of err quotes the expression.
-		if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
-			return compiledRegex{}, errors.New("invalid regular expression: " + syntaxError.Code.String())
-		}
-		return compiledRegex{}, errors.New("invalid regular expression")
-	}
-	program, err := syntax.Compile(parsed.Simplify())
-	if err != nil || len(program.Inst) > MaxRegexInstructions {
-		return compiledRegex{}, errors.New("the regular expression compiles to more than " + strconv.Itoa(MaxRegexInstructions) + " instructions")
-	}
-	regex, err := regexp.Compile(expression)
-	literals, isExact := findPrefilter(parsed.Simplify())
-	return compiledRegex{regex, len(program.Inst), literals, isExact}, err
 }
 
 func acceptsOrder(operator Operator, order int) bool {

@@ -73,7 +73,7 @@ func (c *Condition) newAttributeHint() scan.AttributeHint {
 			return true
 		}
 		// A slow match must not hold the lock of the file.
-		if remainder != "" || len(anyValue)*c.regex.instructionCount >= minCountedWork {
+		if remainder != "" || c.regex != nil && len(anyValue)*c.regex.instructionCount >= minCountedWork {
 			return remainder == ""
 		}
 		if value.Kind == record.StringValue {

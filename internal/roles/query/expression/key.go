@@ -11,6 +11,8 @@ const (
 	MaxValueBytes = 4096
 	// MaxRegexInstructions is the largest size of a compiled regular expression.
 	MaxRegexInstructions = 10_000
+	// MaxRegexBytes is the most memory of the distinct regular expressions of a query.
+	MaxRegexBytes = 32 << 20
 	// MaxGroupKeyCount is the largest length of CountRequest.GroupBy.
 	MaxGroupKeyCount = 16
 	// MaxGroupCount is the largest number of groups, time buckets included, or

@@ -54,7 +54,7 @@ type LineFunction struct {
 
 	function    Function
 	text        string
-	regex       compiledRegex
+	regex       *compiledRegex
 	path        []jsonStep
 	first, last netip.Addr
 }
@@ -75,7 +75,7 @@ func CompileLineFunction(function Function, text string) (f *LineFunction, err e
 		err = f.compilePattern()
 	case function == FunctionRegexp:
 		if f.regex, err = compileRegex(text); err == nil {
-			f.Captures = f.regex.SubexpNames()[1:]
+			f.Captures = f.regex.captureNames
 		}
 	case function == FunctionJSONPath:
 		err = f.compilePath()

@@ -18,7 +18,7 @@ func FuzzMatchedTextsAreThoseOfTheRegex(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if texts := compiled.listMatchedTexts(); texts != nil && slices.Contains(texts, text) != compiled.regex.MatchString(text) {
+		if texts := compiled.listMatchedTexts(); texts != nil && slices.Contains(texts, text) != compiled.regex.getProgram().MatchString(text) {
 			t.Fatalf("the texts of %q are %q, which is wrong for %q", expression, texts, text)
 		}
 	})

@@ -3,7 +3,6 @@ package expression
 import (
 	"context"
 	"io"
-	"regexp"
 	"sync/atomic"
 	"unicode/utf8"
 )
@@ -19,15 +18,6 @@ const (
 	// a match can use the faster algorithms of package regexp.
 	maxUninterruptedWork = 1 << 23
 )
-
-// compiledRegex is immutable.
-type compiledRegex struct {
-	*regexp.Regexp
-	instructionCount int
-	prefilter        prefilter
-	// isLiteral is true if prefilter decides the match.
-	isLiteral bool
-}
 
 // RegexMonitor bounds the work that the regular expressions of one scan do without
 // a checkpoint. It is safe for concurrent use.
@@ -82,7 +72,7 @@ func (m *RegexMonitor) runCheckpoint() {
 }
 
 // matchText reports whether regex matches text. m may be nil.
-func (m *RegexMonitor) matchText(regex compiledRegex, text []byte) bool {
+func (m *RegexMonitor) matchText(regex *compiledRegex, text []byte) bool {
 	if work := len(text) * len(regex.prefilter); work > 0 && work <= maxUninterruptedWork {
 		canMatch := (m == nil || work < minCountedWork || m.addWork(work)) && regex.prefilter.canMatch(text)
 		if !canMatch || regex.isLiteral {
@@ -91,23 +81,23 @@ func (m *RegexMonitor) matchText(regex compiledRegex, text []byte) bool {
 	}
 	switch work := len(text) * regex.instructionCount; {
 	case m == nil || work < minCountedWork:
-		return regex.Match(text)
+		return regex.getProgram().Match(text)
 	case work <= maxUninterruptedWork:
-		return m.addWork(work) && regex.Match(text)
+		return m.addWork(work) && regex.getProgram().Match(text)
 	}
-	return regex.MatchReader(&monitoredReader{monitor: m, text: text, workPerByte: regex.instructionCount})
+	return regex.getProgram().MatchReader(&monitoredReader{monitor: m, text: text, workPerByte: regex.instructionCount})
 }
 
 // findSubmatches is matchText with the result of regexp.Regexp.FindSubmatchIndex.
-func (m *RegexMonitor) findSubmatches(regex compiledRegex, text []byte) []int {
+func (m *RegexMonitor) findSubmatches(regex *compiledRegex, text []byte) []int {
 	// Each thread of a match copies the bounds of all groups.
-	workPerByte := regex.instructionCount * (1 + regex.NumSubexp()/8)
+	workPerByte := regex.instructionCount * (1 + len(regex.captureNames)/8)
 	if work := len(text) * workPerByte; m != nil && work > maxUninterruptedWork {
-		return regex.FindReaderSubmatchIndex(&monitoredReader{monitor: m, text: text, workPerByte: workPerByte})
+		return regex.getProgram().FindReaderSubmatchIndex(&monitoredReader{monitor: m, text: text, workPerByte: workPerByte})
 	} else if m != nil && work >= minCountedWork && !m.addWork(work) {
 		return nil
 	}
-	return regex.FindSubmatchIndex(text)
+	return regex.getProgram().FindSubmatchIndex(text)
 }
 
 // monitoredReader is an io.RuneReader of text that ends early if monitor interrupts it.

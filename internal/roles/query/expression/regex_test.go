@@ -13,14 +13,14 @@ func TestMonitoredMatchEqualsPlainMatch(t *testing.T) {
 		drawText := func(name string, parts ...string) string {
 			return strings.Join(rapid.SliceOfN(rapid.SampledFrom(parts), 0, 6).Draw(t, name), "")
 		}
-		regex, err := compileRegex(drawText("pattern", "a", "é", ".", ".*", "^", "$", `\b`, "|", "(?m)", "(?i)", `\x{fffd}`, "[^a]"))
+		regex, err := newCompiledRegex(drawText("pattern", "a", "é", ".", ".*", "^", "$", `\b`, "|", "(?m)", "(?i)", `\x{fffd}`, "[^a]"))
 		if err != nil {
 			t.Fatal(err)
 		}
 		text := []byte(drawText("text", "a", "A", "é", " ", "\n", "\xff", "\xc3"))
 		regex.instructionCount = maxUninterruptedWork
-		if actual, expected := monitor.matchText(regex, text), regex.Match(text); actual != expected {
-			t.Fatalf("matchText(%s, %q) = %t, expected %t", regex, text, actual, expected)
+		if actual, expected := monitor.matchText(regex, text), regex.getProgram().Match(text); actual != expected {
+			t.Fatalf("matchText(%s, %q) = %t, expected %t", regex.getProgram(), text, actual, expected)
 		}
 	})
 }

@@ -103,6 +103,17 @@ func (t *Task) IsLookup() bool {
 		})
 }
 
+// MeasureRegexes returns the memory of the regular expressions of a Program of t, or status.InvalidArgument.
+func (t *Task) MeasureRegexes() (sizeBytes int, _ error) {
+	var regexes expression.RegexSet
+	regexes.AddFilters(t.Filters)
+	regexes.AddKeys(slices.Concat(t.Count.GroupBy, t.Stream.Keys)...)
+	if t.Count.Measure != nil {
+		regexes.AddKeys(*t.Count.Measure)
+	}
+	return regexes.Measure()
+}
+
 // Validate returns status.InvalidArgument if q is malformed or exceeds a limit.
 func Validate(q query.Query, view *tombstone.View) error {
 	_, err := NewTask(OperationCount, view, q)
