@@ -22,6 +22,8 @@ const (
 	clientDescriptorDivisor = 2
 	// Client connections take at most the Go memory limit divided by connectionMemoryDivisor.
 	connectionMemoryDivisor = 3
+	// The gRPC calls in progress, and their unread data, may each take that share divided by grpcBudgetDivisor.
+	grpcBudgetDivisor = 6
 	// These are the buffers, the TLS state and the stack that a connection keeps after a large request.
 	httpConnectionBytes, grpcConnectionBytes = 64 << 10, 112 << 10
 	// minEvictionAge gives a new connection time for its TLS handshake and its request.

@@ -204,7 +204,7 @@ func (n *node) serveClients(ctx context.Context, port *httpPort, tlsConfig *tls.
 	httpServer.ConnState = port.limiter.recordState
 	grpcServer.ConnState = port.limiter.recordState
 	uploadServer := leanhttp.NewServer(httpServer, ingest.ListHTTPPaths(), n.Config.MaxConnectionAge)
-	grpcServer.MaxConnectionAge = n.Config.MaxConnectionAge
+	grpcServer.MaxConnectionAge, grpcServer.BudgetBytes = n.Config.MaxConnectionAge, port.limiter.maxBytes/grpcBudgetDivisor
 
 	port.isTakenOver.Store(true)
 	var serving sync.WaitGroup

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -10,12 +11,14 @@ import (
 )
 
 const (
-	// bodyBudgetBytes bounds the JSON and form bodies that the process is receiving.
+	// bodyBudgetBytes bounds the JSON and form bodies of the requests in progress.
 	bodyBudgetBytes = 64 << 20
 	// The usual request fits in unchargedBodyBytes, so stalled uploads refuse none.
 	unchargedBodyBytes = 4 << 10
 	// unchargedDecodedBytes covers the values of such a request.
 	unchargedDecodedBytes = 32 << 10
+	// The handler of a body above maxRetainedBodyBytes limits how many it processes at once.
+	maxRetainedBodyBytes = 1 << 20
 	// maxBodyChargeBytes lets the four largest erasure files leave half of the budget.
 	maxBodyChargeBytes = 8 << 20
 )
@@ -42,7 +45,7 @@ func newBudgetedBody(w http.ResponseWriter, r *http.Request, maxBytes int64) *bu
 
 func (b *budgetedBody) Read(buffer []byte) (int, error) {
 	if b.readBytes >= unchargedBodyBytes && b.totalBytes.Load() > bodyBudgetBytes {
-		return 0, status.Errorf(status.Unavailable, "the node is receiving more than %d bytes of request bodies: retry", bodyBudgetBytes)
+		return 0, status.Errorf(status.Unavailable, "the node is holding more than %d bytes of request bodies: retry", bodyBudgetBytes)
 	}
 	count, err := b.ReadCloser.Read(buffer)
 	b.readBytes += int64(count)
@@ -63,4 +66,13 @@ func (b *budgetedBody) Read(buffer []byte) (int, error) {
 func (b *budgetedBody) setCharge(chargeBytes int64) {
 	b.totalBytes.Add(chargeBytes - b.chargeBytes)
 	b.chargeBytes = chargeBytes
+}
+
+// releaseAfter returns the charge when ctx, that of the request, ends: its decoded body stays in memory while it waits or runs.
+func (b *budgetedBody) releaseAfter(ctx context.Context) {
+	if b.chargeBytes == 0 || b.readBytes > maxRetainedBodyBytes || ctx.Done() == nil {
+		b.setCharge(0)
+		return
+	}
+	context.AfterFunc(ctx, func() { b.setCharge(0) })
 }

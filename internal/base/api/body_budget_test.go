@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -33,5 +34,24 @@ func TestStalledBodiesTakeBoundedMemory(t *testing.T) {
 		require.NoError(t, writer.Close())
 		synctest.Wait()
 		require.NoError(t, decodeBody(large, strings.NewReader(`"`)))
+	})
+}
+
+func TestDecodedBodiesCountUntilTheirRequestsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		decodeBody := func(ctx context.Context) error {
+			request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader(`"`+strings.Repeat("a", 1_000_000)+`"`))
+			return DecodeJSON(httptest.NewRecorder(), request, 1<<20, new(string))
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var err error
+		for count := 0; count < 100 && err == nil; count++ {
+			err = decodeBody(ctx)
+		}
+		if cancel(); !status.Is(err, status.Unavailable) {
+			t.Errorf("the body of request 100 in progress has the error %v, expected Unavailable", err)
+		}
+		synctest.Wait()
+		require.NoError(t, decodeBody(t.Context()))
 	})
 }

@@ -84,7 +84,7 @@ func DecodeJSON(w http.ResponseWriter, r *http.Request, maxBytes int64, value an
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A test recorder has no deadlines.
 	body := newBudgetedBody(w, r, maxBytes)
 	body.values = newJSONCounter(maxBytes)
-	defer body.setCharge(0)
+	defer body.releaseAfter(r.Context())
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
 	decoder.UseNumber()

@@ -51,7 +51,7 @@ func ParseForm(w http.ResponseWriter, r *http.Request, maxBytes int64) error {
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // A test recorder has no deadlines.
 	body := newBudgetedBody(w, r, maxBytes)
-	defer body.setCharge(0)
+	defer body.releaseAfter(r.Context())
 	r.Body = body
 	err := r.ParseForm()
 	if r.Body = body.ReadCloser; status.Is(err, status.Unavailable) {

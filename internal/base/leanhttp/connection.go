@@ -78,7 +78,7 @@ func (c *connection) serve() net.Conn {
 		case err != nil || !c.state.CompareAndSwap(stateIdle, stateActive):
 			return nil
 		case request == nil:
-			return &passedSocket{Conn: c.socket, reader: c.reader, expiry: c.expiry}
+			return &passedSocket{Conn: c.socket, reader: c.reader, expiry: c.expiry, head: headCharge{totalBytes: &c.server.headBytes}}
 		}
 		config.ConnState(c.socket, http.StateActive)
 		if !c.respond(request) || !c.state.CompareAndSwap(stateActive, stateIdle) {

@@ -3,7 +3,8 @@
 //
 // It takes only a POST to one of its paths with a declared length and a well-formed
 // head. At the first other request it passes the connection to net/http, with every
-// byte of that request unread. So all errors and rare features of HTTP stay with net/http.
+// byte of that request unread. So all errors and rare features of HTTP stay with net/http,
+// but the large heads that it holds share a budget.
 //
 // A handler must not keep the request or its headers, and its response is buffered.
 // The context of a request ends with the server, not when the client disconnects.
@@ -19,6 +20,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/platform"
@@ -34,6 +36,8 @@ type Server struct {
 	cancel context.CancelFunc
 	// changed is notified when a connection ends.
 	changed platform.Notifier
+	// headBytes is the sum of each headCharge.
+	headBytes atomic.Int64
 
 	mutex          sync.Mutex
 	connections    map[*connection]struct{}
@@ -45,6 +49,7 @@ type Server struct {
 // The response to an upload closes a connection that is near maxConnectionAge, unless that is 0.
 func NewServer(fallback *http.Server, paths []string, maxConnectionAge time.Duration) *Server {
 	closeExpiredConnections(fallback, paths)
+	trackHeads(fallback)
 	s := &Server{fallback: fallback, paths: paths, maxConnectionAge: maxConnectionAge, connections: map[*connection]struct{}{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -204,13 +209,7 @@ type passedSocket struct {
 	net.Conn
 	reader *bufio.Reader
 	expiry platform.ConnectionExpiry
-}
-
-func (s *passedSocket) Read(destination []byte) (int, error) {
-	if s.reader.Buffered() > 0 {
-		return s.reader.Read(destination)
-	}
-	return s.Conn.Read(destination)
+	head   headCharge
 }
 
 // NetConn is tls.Conn.NetConn, by which a ConnContext finds the connection of its listener.

@@ -195,3 +195,34 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestLargeHeadsShareABudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, dial := startServer(t)
+		largeHead := "GET / HTTP/1.1\r\nHost: a\r\n" + strings.Repeat("a:b\r\n", 10_000)
+		exchange := func(request string) string {
+			socket := dial()
+			go func() { _, _ = io.WriteString(socket, request) }() // A refusal can end the write.
+			return strings.Join(readResponses(socket), ", ")
+		}
+		for range 40 {
+			go func() { _, _ = io.WriteString(dial(), largeHead) }()
+			time.Sleep(10 * time.Millisecond)
+		}
+		const end = "Connection: close\r\n\r\n"
+		if responses := exchange(largeHead + end); !strings.HasPrefix(responses, "503") {
+			t.Errorf("responses = %q beside 40 large heads, expected 503", responses)
+		}
+		largeUpload := "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 100000\r\n" + end + strings.Repeat("\n", 100_000)
+		if responses := exchange(largeUpload); !strings.HasPrefix(responses, "200") {
+			t.Errorf("responses = %.50q for a small head with a large body, expected 200", responses)
+		}
+		time.Sleep(2 * headerTimeout)
+		if responses := exchange(largeHead + end); !strings.HasPrefix(responses, "200") {
+			t.Errorf("responses = %q after their timeout, expected 200", responses)
+		}
+		if time.Sleep(time.Second); server.headBytes.Load() != 0 {
+			t.Errorf("%d bytes are charged without a connection, expected 0", server.headBytes.Load())
+		}
+	})
+}

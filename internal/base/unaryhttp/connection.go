@@ -24,7 +24,7 @@ const (
 	// windowBytes is the receive window of a connection and of each stream.
 	windowBytes    = 2 << 20
 	maxStreamCount = 256
-	maxHeaderBytes = 64 << 10
+	maxHeaderBytes = 32 << 10
 	// readBufferBytes holds a compressed batch of 500 records.
 	readBufferBytes = 32 << 10
 	// With more than maxOutputBytes waiting for a slow peer, no frame is read.
@@ -60,7 +60,7 @@ type connection struct {
 	unstarted []*stream
 
 	mutex sync.Mutex
-	// writable is signaled when a write ends, a send window grows or a stream fails.
+	// writable is signaled when a write ends, a send window grows, a stream fails or a paused reader may continue.
 	writable sync.Cond
 	// framer reads from link without mutex, and writes to output.
 	framer         *http2.Framer
@@ -78,6 +78,9 @@ type connection struct {
 	receiveWindow  receiveWindow
 	sendWindow     int64
 	peerWindowSize int64
+	// unreadBytes is the capacity of the chunks of streams.
+	unreadBytes  int
+	isReadPaused bool
 	// heldPingTimer, unless nil, answers a ping. The last one was answered at lastPingTime.
 	heldPingTimer *time.Timer
 	lastPingTime  time.Time
@@ -121,9 +124,11 @@ type socketReader struct {
 func (r socketReader) Read(destination []byte) (int, error) {
 	r.startHandlers()
 	r.mutex.Lock()
-	for r.flushOutput(); r.output.Len() > maxOutputBytes && r.ctx.Err() == nil; {
+	for r.flushOutput(); r.mustPauseRead() && r.ctx.Err() == nil; {
+		r.isReadPaused = true
 		r.writable.Wait()
 	}
+	r.isReadPaused = false
 	r.mutex.Unlock()
 	return r.source.Read(destination)
 }
@@ -367,7 +372,7 @@ func (c *connection) resetStream(id uint32, code http2.ErrCode) {
 }
 
 func (c *connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
-	id := frame.StreamID
+	id, sizeBytes := frame.StreamID, estimateStreamBytes(frame)
 	switch open := c.streams[id]; {
 	case id%2 == 0:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
@@ -380,7 +385,7 @@ func (c *connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 	case id <= c.lastStreamID && c.resets.mayContain(id): // The trailers of a request that is answered.
 	case id <= c.lastStreamID:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
-	case c.isDraining || len(c.streams) == maxStreamCount || c.ctx.Err() != nil:
+	case c.isDraining || len(c.streams) == maxStreamCount || !c.admitsStream(sizeBytes) || c.ctx.Err() != nil:
 		c.lastStreamID = id
 		c.resetStream(id, http2.ErrCodeRefusedStream)
 	default:
@@ -390,6 +395,8 @@ func (c *connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 			c.resetStream(id, http2.ErrCodeProtocol)
 			break
 		}
+		opened.sizeBytes = sizeBytes
+		c.server.usage.streamBytes.Add(sizeBytes)
 		if c.streams[id], c.unstarted = opened, append(c.unstarted, opened); len(c.streams) == 1 {
 			c.setState(http.StateActive)
 		}

@@ -45,10 +45,14 @@ type Server struct {
 	IdleTimeout time.Duration
 	// MaxConnectionAge, unless 0, is the age by which a response sends GOAWAY.
 	MaxConnectionAge time.Duration
+	// BudgetBytes, unless 0, bounds both the streams and the unread data of all connections. Beyond the first, a connection
+	// gets only one stream. Beyond the second, it is not read while it has unread data.
+	BudgetBytes int64
 	// ConnState, unless nil, is as in http.Server.
 	ConnState func(net.Conn, http.ConnState)
 	Logger    *slog.Logger
 
+	usage   memoryUsage
 	workers platform.WorkerPool
 	// readers counts the goroutines of connections.
 	readers sync.WaitGroup

@@ -369,3 +369,64 @@ func TestBandwidthPingWaitsAndDelaysNoKeepalive(t *testing.T) {
 		require.Equal(f, 29*time.Second, measureResponse(bandwidthPing))
 	})
 }
+
+func runWithBudget(t *testing.T, budgetBytes int64, test func(f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		runOnNetwork(t, simnet.New(1).AddHost("a").NewEnv(vfs.NewMem()).Network, "a:4317", test, func(s *unaryhttp.Server) { s.BudgetBytes = budgetBytes })
+	})
+}
+
+func TestStreamsOfAllConnectionsShareABudget(t *testing.T) {
+	const maxStreamCount, connectionCount = 10, 3
+	runWithBudget(t, maxStreamCount*17<<10, func(f *fixture) {
+		for range 2 {
+			for range connectionCount {
+				client := f.dial()
+				for id := uint32(1); id < 100; id += 2 {
+					openStream(client.Framer, id, "/block")
+				}
+				time.Sleep(time.Second)
+			}
+			// The first connection has used the budget, and each other has one stream.
+			runningCount := f.runningCount.Swap(0)
+			if runningCount != maxStreamCount+connectionCount-1 {
+				f.Errorf("%d handlers run, expected %d", runningCount, maxStreamCount+connectionCount-1)
+			}
+			for range runningCount {
+				f.unblock <- struct{}{}
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestConnectionWithUnreadDataIsNotReadBeyondTheBudget(t *testing.T) {
+	runWithBudget(t, 64<<10, func(f *fixture) {
+		readFrames := func(client rawClient) string {
+			require.NoError(f, client.socket.SetReadDeadline(time.Now().Add(time.Second)))
+			return client.describeFrames()
+		}
+		sendBody := func(path string) rawClient {
+			client := f.dial()
+			openStream(client.Framer, 1, path)
+			go func() {
+				for index := range 16 {
+					_ = client.WriteData(1, index == 15, make([]byte, 16<<10)) // The frames that are read show a failure.
+				}
+				_ = client.WritePing(false, [8]byte{1})
+			}()
+			return client
+		}
+		blocked := sendBody("/block")
+		if frames := readFrames(blocked); frames != "" {
+			f.Errorf("frames = %q, expected none: the ping follows unread data", frames)
+		}
+		if frames := readFrames(sendBody("/hash")); !strings.Contains(frames, "200") {
+			f.Errorf("frames = %q for a handler that reads, expected its response", frames)
+		}
+		f.unblock <- struct{}{}
+		if frames := readFrames(blocked); !strings.Contains(frames, "ping:1") {
+			f.Errorf("frames = %q after the handler has ended, expected the ping", frames)
+		}
+	})
+}

@@ -28,6 +28,8 @@ type stream struct {
 	id         uint32
 	request    *http.Request
 	cancel     context.CancelFunc
+	// sizeBytes counts in memoryUsage.streamBytes until the handler has ended.
+	sizeBytes int64
 
 	// Only the handler uses these.
 	readDeadline time.Time
@@ -110,8 +112,14 @@ func (s *stream) appendBody(data []byte) {
 		chunk := bufferpool.Get(len(data))
 		copy(chunk.Bytes, data)
 		s.chunks = append(s.chunks, chunk)
+		s.connection.addUnreadBytes(cap(chunk.Bytes))
 	}
 	s.readable.Signal()
+}
+
+func (s *stream) releaseChunk(chunk *bufferpool.Buffer) {
+	s.connection.addUnreadBytes(-cap(chunk.Bytes))
+	chunk.Release()
 }
 
 func (s *stream) endBody(err error) {
@@ -133,7 +141,7 @@ func (s *stream) fail(err error) {
 	unreadBytes := -s.chunkOffset
 	for _, chunk := range s.chunks {
 		unreadBytes += len(chunk.Bytes)
-		chunk.Release()
+		s.releaseChunk(chunk)
 	}
 	s.chunks, s.chunkOffset = nil, 0
 	s.refund(unreadBytes)
@@ -171,7 +179,7 @@ func (s *stream) Read(destination []byte) (count int, err error) {
 	for len(s.chunks) > 0 && count < len(destination) {
 		copiedBytes := copy(destination[count:], s.chunks[0].Bytes[s.chunkOffset:])
 		if count, s.chunkOffset = count+copiedBytes, s.chunkOffset+copiedBytes; s.chunkOffset == len(s.chunks[0].Bytes) {
-			s.chunks[0].Release()
+			s.releaseChunk(s.chunks[0])
 			s.chunks, s.chunkOffset = s.chunks[1:], 0
 		}
 	}
@@ -216,6 +224,7 @@ func (s *stream) runHandler() {
 			c.resetStream(s.id, http2.ErrCodeNo) // The rest of the body is not needed.
 		}
 		s.fail(http.ErrBodyReadAfterClose)
+		c.server.usage.streamBytes.Add(-s.sizeBytes)
 		if delete(c.streams, s.id); len(c.streams) == 0 && c.ctx.Err() == nil {
 			c.idleSince = time.Now()
 			c.setState(http.StateIdle)
