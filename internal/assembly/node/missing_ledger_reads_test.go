@@ -26,10 +26,12 @@ func TestClusterWithoutItsLedgerReportsNoEmptyResult(t *testing.T) {
 			_, errorsByRead["export"] = c.admin.CreateExport(t.Context(), client.ExportRequest{Selection: client.Selection{Signal: "logs"}})
 			_, errorsByRead["lookup"] = c.admin.LookUpSubjects(t.Context(), []client.Subject{{Key: "user.id", Value: "r-1"}})
 			_, errorsByRead["dry run"] = c.admin.EraseFile(t.Context(), preview)
-			if _, err := c.admin.GetErasure(t.Context(), earlier.ID); !client.HasStatus(err, http.StatusNotFound) {
-				errorsByRead["status"] = err
-			} else {
-				errorsByRead["status"] = nil
+			_, errorsByRead["status"] = c.admin.GetErasure(t.Context(), earlier.ID)
+			_, errorsByRead["drops"] = c.admin.GetDrops(t.Context(), earlier.ID)
+			for _, read := range []string{"status", "drops"} {
+				if client.HasStatus(errorsByRead[read], http.StatusNotFound) {
+					errorsByRead[read] = nil
+				}
 			}
 			return errorsByRead
 		}

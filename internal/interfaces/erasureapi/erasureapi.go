@@ -53,16 +53,15 @@ func Register(mux *api.Mux, ledger *erasure.Client, listServices erasure.Service
 	mux.Handle("GET /api/v1/erasures/{id}", api.ScopeErase, serveByID(mux, ledger.GetErasure))
 	mux.Handle("GET /api/v1/erasures/{id}/receipt", api.ScopeErase, serveByID(mux, ledger.GetReceipt))
 	// A path without an ID selects all erasures.
+	serveDropsByID := serveByID(mux, func(ctx context.Context, id string) (*client.ErasureDrops, error) {
+		return ledger.GetDrops(ctx, id, listServices)
+	})
 	serveDrops := func(w http.ResponseWriter, r *http.Request) error {
 		// A service name can hold a subject, whose erasure must not complete while the response is being sent.
 		if _, err := beginResponse(r); err != nil {
 			return err
 		}
-		drops, err := ledger.GetDrops(r.Context(), r.PathValue("id"), listServices)
-		if err != nil {
-			return err
-		}
-		return api.WriteJSON(w, http.StatusOK, drops)
+		return serveDropsByID(w, r)
 	}
 	mux.Handle("GET /api/v1/erasures/{id}/drops", api.ScopeErase, serveDrops)
 	mux.Handle("GET /api/v1/erasures/drops", api.ScopeErase, serveDrops)
