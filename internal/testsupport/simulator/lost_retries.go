@@ -23,8 +23,19 @@ func findPossiblyLinkedRecords(history *verify.History, outcomes map[verify.Reco
 	}
 }
 
+// countErasedRecords returns the number of records that the response of attempt rejects although they are well-formed.
+func countErasedRecords(history *verify.History, attempt verify.Operation) int {
+	count := attempt.RejectedCount
+	for _, relations := range history.Batches[attempt.Batch].Contexts {
+		if relations.IsMalformed {
+			count--
+		}
+	}
+	return max(count, 0)
+}
+
 // exemptOmittedRecords lists the records with a trace that the retry of a lost batch may leave out. That
-// takes an attempt before the recovery, and a new position after it whose response counts rejected records.
+// takes an attempt before the recovery, and a new position after it whose response counts erased records.
 func (l lossList) exemptOmittedRecords(history *verify.History, recoveredAt verify.Instant) {
 	if len(l.Recoveries) == 0 {
 		return
@@ -40,11 +51,11 @@ func (l lossList) exemptOmittedRecords(history *verify.History, recoveredAt veri
 	}
 	mayBeLinked := findPossiblyLinkedRecords(history, verify.ListOutcomes(history))
 	for _, retry := range history.Operations {
-		if retry.Kind != verify.KindIngest || retry.RejectedCount == 0 || isOldPosition[retry.Position] || sentAt[retry.Batch] >= min(retry.Start, recoveredAt) {
+		if retry.Kind != verify.KindIngest || countErasedRecords(history, retry) == 0 || isOldPosition[retry.Position] || sentAt[retry.Batch] >= min(retry.Start, recoveredAt) {
 			continue
 		}
-		// No link expires earlier in a history. An arrival time has whole seconds.
-		mayLackLinks := retry.End+time.Second >= history.LinkHorizon/12
+		// An arrival time has whole seconds.
+		mayLackLinks := retry.End-sentAt[retry.Batch]+time.Second >= history.LinkHorizon/12
 		batch := &history.Batches[retry.Batch]
 		for ordinal := range batch.Subjects {
 			if id := verify.RecordID(retry.Batch*recordIDsPerBatch + ordinal); getContext(history, id).Trace != 0 && (mayLackLinks || mayBeLinked(id)) {
@@ -55,7 +66,7 @@ func (l lossList) exemptOmittedRecords(history *verify.History, recoveredAt veri
 }
 
 // exemptLateConflicts makes an unknown outcome of each 409 that does not show that its batch was never stored: an attempt
-// without a response precedes the loss of batches, and another payload can have taken the freed ID. No later read may have the batch.
+// without a response precedes the loss of batches, and another payload that was sent before the 409 can have taken the freed ID. No later read may have the batch.
 func (l lossList) exemptLateConflicts(history *verify.History, recoveredAt verify.Instant) {
 	if len(slices.Concat(l.lostBatches...)) == 0 {
 		return
@@ -79,8 +90,17 @@ func (l lossList) exemptLateConflicts(history *verify.History, recoveredAt verif
 	for index := range history.Operations {
 		attempt := &history.Operations[index]
 		if attempt.Kind == verify.KindIngest && attempt.Status == http.StatusConflict && attempt.End > firstCallAt &&
-			mayBeStored[attempt.Batch] && !isTaken[getBatchID(history, attempt.Batch)] && lastReadAt[attempt.Batch] < attempt.End {
+			mayBeStored[attempt.Batch] && !isTaken[getBatchID(history, attempt.Batch)] && lastReadAt[attempt.Batch] < attempt.End &&
+			hasOtherPayload(history, attempt) {
 			attempt.Status = 0
 		}
 	}
+}
+
+// hasOtherPayload reports whether an attempt of another batch with the ID of conflict has started before its end.
+func hasOtherPayload(history *verify.History, conflict *verify.Operation) bool {
+	return slices.ContainsFunc(history.Operations, func(other verify.Operation) bool {
+		return other.Kind == verify.KindIngest && other.Batch != conflict.Batch && other.Start < conflict.End &&
+			getBatchID(history, other.Batch) == getBatchID(history, conflict.Batch)
+	})
 }

@@ -30,6 +30,7 @@ func TestConflictIsFinalUnlessALossHasFreedTheID(t *testing.T) {
 		"stored before the loss": {[]verify.Operation{lateConflict, unknown, winner, {Kind: verify.KindQuery, Start: 5 * time.Second, Records: []verify.RecordID{0}}}, false},
 		"read after the 409":     {[]verify.Operation{lateConflict, unknown, winner, {Kind: verify.KindQuery, Start: time.Minute, Records: []verify.RecordID{0}}}, true},
 		"counted after the 409":  {[]verify.Operation{lateConflict, unknown, winner, {Kind: verify.KindCount, Start: time.Minute, BatchCounts: map[int]int{0: 1}}}, true},
+		"no other payload":       {[]verify.Operation{lateConflict, unknown}, true},
 		"no earlier attempt":     {[]verify.Operation{lateConflict, winner}, true},
 		"winner before the loss": {[]verify.Operation{lateConflict, unknown, newAttempt(1, 3*time.Second, http.StatusOK, "0:9")}, true},
 		"409 before the loss":    {[]verify.Operation{newAttempt(0, 10*time.Second, http.StatusConflict, ""), unknown}, true},
@@ -50,16 +51,27 @@ func TestOnlyTheRetryOfALostBatchMayOmitRecordsWithATrace(t *testing.T) {
 		linkHorizon time.Duration
 		expected    []int
 	}{
-		"retry beyond the horizon": {[]verify.Operation{first, retry}, 15 * time.Second, []int{1}},
-		"retry within the horizon": {[]verify.Operation{first, retry}, 12 * time.Hour, nil},
-		"retry without rejections": {[]verify.Operation{first, complete}, 15 * time.Second, nil},
-		"replay":                   {[]verify.Operation{first, replay}, 15 * time.Second, nil},
-		"first attempt":            {[]verify.Operation{retry}, 15 * time.Second, nil},
+		"retry beyond the horizon":      {[]verify.Operation{first, retry}, 15 * time.Second, []int{1}},
+		"retry within the horizon":      {[]verify.Operation{first, retry}, 12 * time.Hour, nil},
+		"retry without rejections":      {[]verify.Operation{first, complete}, 15 * time.Second, nil},
+		"replay":                        {[]verify.Operation{first, replay}, 15 * time.Second, nil},
+		"young batch of an old history": {[]verify.Operation{newAttempt(0, 19*time.Second, http.StatusServiceUnavailable, ""), retry}, 6 * time.Minute, nil},
+		"first attempt":                 {[]verify.Operation{retry}, 15 * time.Second, nil},
 	} {
 		batch := verify.Batch{Subjects: []int{-1, -1}, Contexts: []verify.Context{{}, {Trace: 1}}}
 		history := &verify.History{Epoch: time.Unix(0, 0), LinkHorizon: test.linkHorizon, Batches: []verify.Batch{batch}, Operations: test.attempts}
 		if newLostBatchList().exemptOmittedRecords(history, 30*time.Second); !slices.Equal(history.Batches[0].OmissibleOrdinals, test.expected) {
 			t.Errorf("%s: OmissibleOrdinals = %v, expected %v", name, history.Batches[0].OmissibleOrdinals, test.expected)
 		}
+	}
+}
+
+func TestMalformedRecordExcusesNoOmission(t *testing.T) {
+	first, retry := newAttempt(0, time.Second, http.StatusOK, "0:9"), newAttempt(0, 40*time.Second, http.StatusOK, "0:11")
+	retry.RejectedCount = 1
+	batch := verify.Batch{Subjects: []int{-1, -1}, Contexts: []verify.Context{{Trace: 1, IsMalformed: true}, {Trace: 1}}}
+	history := &verify.History{Epoch: time.Unix(0, 0), LinkHorizon: 15 * time.Second, Batches: []verify.Batch{batch}, Operations: []verify.Operation{first, retry}}
+	if newLostBatchList().exemptOmittedRecords(history, 30*time.Second); history.Batches[0].OmissibleOrdinals != nil {
+		t.Errorf("OmissibleOrdinals = %v, expected none", history.Batches[0].OmissibleOrdinals)
 	}
 }
