@@ -6,7 +6,7 @@
 
 **Cause.** Such a retry was filtered like a first arrival, by the tombstones of that moment. A link tombstone expires after one horizon, and an erasure that removes a regrouped record by its owner after the link rows have expired leaves none. The [restoration of a partly lost batch](retry-of-a-partly-lost-batch.md) already allowed for both, but compared the age of the batch with the current horizon. After a raise, it too brought back a record whose tombstone had expired under the earlier one.
 
-**Fix.** The idempotency record of a lost batch still has its arrival and its drops. From those, the leader decides whether an erasure can have removed a record without leaving a tombstone, and leaves out each such record with a trace ID. The response counts them as erased, so a second loss leaves them out again. They keep their link rows. Both paths take a batch from before a raise of the horizon as too old.
+**Fix.** The idempotency record of a lost batch still has its arrival and its drops. From those, the leader decides whether an erasure can have removed a record without leaving a tombstone, and leaves out each such record with a trace ID. The response counts them as erased. They keep their link rows. Both paths take a batch from before a raise of the horizon as too old.
 
 | The lost batch | Its records with a trace ID are left out |
 |---|---|
@@ -23,7 +23,7 @@
 
 **Cost.** A cluster with erasures regains no span from a retry that follows its first arrival by over 12 hours, or by over an hour after the loss of every shard. The message of the response says that they match an erased subject, because a replay must have the same bytes in every release. A new ingest ID stores them, as a later arrival. Other batches pay one comparison.
 
-**What is left.** A retry whose idempotency record is lost too equals a new batch, and is filtered as one. If the link shards are lost before the row shards, an erasure in between can remove a record by its owner, which a retry within the hour restores; its receipt has `links_lost_at`. Both are from reading.
+**What is left.** A retry whose idempotency record is lost too equals a new batch, and is filtered as one. That is from reading. Two [sequences of losses](retry-after-two-losses.md) were fixed later.
 
 **Tests.** The six scenarios `*lost*-retry-after-*` counted the erased record before the fix. The two `*-within-the-horizon` require every other record.
 

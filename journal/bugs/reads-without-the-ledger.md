@@ -13,5 +13,4 @@
 **Test.** `TestClusterWithoutItsLedgerReportsNoEmptyResult` failed before, in each of its six checks.
 `TestAssessHealth` had expected `safe` for this state, and now expects `unavailable`.
 
-
 Another independent tester (a model) found on real processes that the drops of an earlier erasure still returned 404. They now share the handler of the status and the receipt. The same test failed for them before.

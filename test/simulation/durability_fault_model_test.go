@@ -95,13 +95,8 @@ func loseBothLogsOfABatch(i simulator.Injector) {
 	requireCountOrReportedLoss(i, batch, newSeriesCount(), 1)
 }
 
-// eraseWithoutLinkShards removes every copy of the link between a record and the later one that names its subject.
-func eraseWithoutLinkShards(i simulator.Injector) {
-	i.WaitUntilRepaired()
-	sendLinkedRecord(i)
-	i.Sleep(8 * time.Second)
-	sendNamingRecord(i)
-	i.Sleep(15 * time.Second)
+// loseLinkShards removes every copy of each link shard, and declares the loss.
+func loseLinkShards(i simulator.Injector) {
 	holders := i.ListMachinesWithRole(cluster.RoleStorage)
 	restorePower := simulator.CutPower(holders)
 	for _, holder := range holders {
@@ -110,6 +105,16 @@ func eraseWithoutLinkShards(i simulator.Injector) {
 	restorePower()
 	i.Sleep(10 * time.Second)
 	i.RecoverPartitions(len(holders))
+}
+
+// eraseWithoutLinkShards removes every copy of the link between a record and the later one that names its subject.
+func eraseWithoutLinkShards(i simulator.Injector) {
+	i.WaitUntilRepaired()
+	sendLinkedRecord(i)
+	i.Sleep(8 * time.Second)
+	sendNamingRecord(i)
+	i.Sleep(15 * time.Second)
+	loseLinkShards(i)
 	erasure := simulator.RuleChange{Injector: i}.FileErasure(linkedSubject)
 	i.RetryUntilSuccess("the erasure", func(ctx context.Context, c *client.Client) error {
 		current, err := c.GetErasure(ctx, erasure)

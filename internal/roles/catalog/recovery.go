@@ -73,6 +73,12 @@ func LosesLastRows(before *layout.Layout, losses []ShardLoss) (losesRows bool) {
 	return losesRows
 }
 
+// HasLostLinks reports whether a recovery has given up link rows of current that would not have expired yet.
+// An erasure may since have removed a record by its owner, and left no link tombstone.
+func HasLostLinks(current *layout.Layout) bool {
+	return slices.ContainsFunc(current.Windows, func(window *layout.Window) bool { return !window.HasExpiredLinks && current.HasLostLinks(window) })
+}
+
 // HasFailedRun reports whether a node has NodeReport.HasFailedRun.
 func HasFailedRun(input Input) bool {
 	for _, node := range input.Nodes {

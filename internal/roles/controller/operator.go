@@ -213,7 +213,9 @@ func (l *leadership) recoverPartition(ctx context.Context, _ cluster.NodeID, req
 			return nil
 		}
 		if slices.ContainsFunc(shardLosses, func(loss catalog.ShardLoss) bool { return loss.ID.Kind == layout.RowShard }) {
-			d.setPlan(placement.AddShardLoss(input, plan, catalog.LosesLastRows(&input.Layout, shardLosses), catalog.HasFailedRun(layoutInput)))
+			// Only the retry of a partly lost batch allows for links that were lost before its rows.
+			isTotal := catalog.LosesLastRows(&input.Layout, shardLosses) && !catalog.HasLostLinks(&input.Layout)
+			d.setPlan(placement.AddShardLoss(input, plan, isTotal, catalog.HasFailedRun(layoutInput)))
 		} else if err == nil {
 			d.setPlan(plan)
 		}

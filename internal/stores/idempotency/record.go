@@ -37,15 +37,24 @@ type Record struct {
 	// DroppedCount is the records of services that an operator has dropped.
 	DroppedCount uint32
 	Diversion    Diversion
+	// HasOmissions is set if ErasedCount includes records that no tombstone matched, which the retry of a lost batch has left out.
+	HasOmissions bool
 }
 
-// packErasedCount returns the stored form of ErasedCount and Diversion.
+const omissionsBit = 1 << 50
+
+// packErasedCount returns the stored form of ErasedCount, Diversion and HasOmissions.
 func (r *Record) packErasedCount() uint64 {
-	return uint64(r.Diversion.OtherSlot)<<34 | uint64(r.Diversion.Kind)<<32 | uint64(r.ErasedCount)
+	packed := uint64(r.Diversion.OtherSlot)<<34 | uint64(r.Diversion.Kind)<<32 | uint64(r.ErasedCount)
+	if r.HasOmissions {
+		packed |= omissionsBit
+	}
+	return packed
 }
 
 func (r *Record) unpackErasedCount(packed uint64) {
 	r.ErasedCount, r.Diversion = uint32(packed), Diversion{Kind: DiversionKind(packed >> 32 & 3), OtherSlot: cluster.Slot(packed >> 34)}
+	r.HasOmissions = packed&omissionsBit != 0
 }
 
 // packCounts returns the stored form of MalformedCount and DroppedCount. Earlier releases wrote only the low half.

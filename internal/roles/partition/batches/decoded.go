@@ -33,6 +33,8 @@ type Decoded struct {
 	DroppedCount int
 	// MayBeErased, unless nil, makes Filter remove the rows that it accepts too. They count in ErasedCount, but for no erasure.
 	MayBeErased func(*tombstone.View, *record.Row) (bool, error)
+	// OmittedCount is the number of those rows.
+	OmittedCount int
 	// Services is set by Filter, with a sample for each run of rows that share a resource. Its names alias the rows.
 	Services []traffic.ServiceSample
 	// IsRepeatable is set for a batch without an ingest ID whose payload can also be that of another batch.
@@ -67,7 +69,7 @@ func (d *Decoded) reset() {
 	d.Batch.Reset()
 	d.View, d.Drops, d.ErasedCount, d.IsModified, d.DroppedLinks = nil, d.Drops[:0], 0, false, nil
 	clear(d.Services)
-	d.Services, d.DroppedCount = d.Services[:0], 0
+	d.Services, d.DroppedCount, d.OmittedCount = d.Services[:0], 0, 0
 	d.isResent, d.resentLinks, d.resentDrops, d.erasedLinks = false, nil, nil, nil
 	d.rejectedRows, d.hasResolvedTraces, d.formerTraces = nil, false, nil
 }

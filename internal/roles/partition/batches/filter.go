@@ -44,8 +44,7 @@ func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error
 	if err := d.markLinkedRows(); err != nil {
 		return err
 	}
-	possiblyErasedCount, err := d.markPossiblyErasedRows(acceptedCount)
-	if err != nil {
+	if d.OmittedCount, err = d.markPossiblyErasedRows(acceptedCount); err != nil {
 		return err
 	}
 	d.markDroppedRows()
@@ -56,7 +55,7 @@ func (d *Decoded) Filter(view *tombstone.View, arrival time.Duration) (err error
 		return err
 	}
 	d.removeMarkedRows()
-	d.ErasedCount += possiblyErasedCount
+	d.ErasedCount += d.OmittedCount
 	return nil
 }
 

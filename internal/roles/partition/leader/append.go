@@ -275,6 +275,7 @@ func (a *appendAttempt) tryToPropose(decoded *batches.Decoded) (err error) {
 		ID: request.ID, PayloadDigest: request.PayloadDigest, ArrivalSeconds: l.log.GetArrivalSeconds(), DroppedCount: uint32(decoded.DroppedCount),
 		ErasedCount: uint32(decoded.ErasedCount), MalformedCount: uint32(decoded.Parsed.RejectedCount), MalformedCause: decoded.Parsed.RejectedCause,
 	}
+	a.record.HasOmissions = decoded.OmittedCount > 0 && recovery.OmissionGate.IsOpen(l.log.View.Map().ClusterVersion)
 	if request.Binding != nil {
 		a.record.Diversion = idempotency.Diversion{Kind: idempotency.Diverted, OtherSlot: request.Binding.OriginalSlot}
 	}

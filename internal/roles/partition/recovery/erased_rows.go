@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/catalog"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -14,6 +15,9 @@ import (
 	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
+
+// OmissionGate covers idempotency.Record.HasOmissions.
+var OmissionGate = version.NewGate("the omissions of a retry", 3)
 
 // ComputeMaxLinkedAge returns the time after its arrival for which no link row or later link tombstone of a record expires.
 func ComputeMaxLinkedAge(horizon time.Duration) time.Duration {
@@ -27,6 +31,8 @@ type LostArrival struct {
 	mayHaveOwners bool
 	// mayLackLinkRows and mayLackTombstones are set if those of its traces are old enough to have expired.
 	mayLackLinkRows, mayLackTombstones bool
+	// hasOmissions is set if the batch was itself such a retry. Its record has neither the first arrival nor the kind of the earlier loss.
+	hasOmissions bool
 }
 
 // NewLostArrival describes the batch of first, for which MayBeLost is true, at the uptime now.
@@ -40,6 +46,7 @@ func NewLostArrival(clusterMap *cluster.Map, first *idempotency.Record, now time
 		mayLackLinkRows: hadShorterHorizon || now-arrival >= ComputeMaxLinkedAge(horizon),
 		// The tombstone of a drop can be older than the batch.
 		mayLackTombstones: hadShorterHorizon || first.ErasedCount > 0 || now-arrival >= horizon,
+		hasOmissions:      first.HasOmissions,
 	}
 }
 
@@ -48,7 +55,7 @@ func (a LostArrival) MayBeErased(view *tombstone.View, row *record.Row) (bool, e
 	switch {
 	case !row.CanLink():
 		return false, nil
-	case a.mayLackTombstones && view.ExpiredLinkSequence() > 0, a.mayHaveOwners && a.mayLackLinkRows && view.CountAfter(0) > 0:
+	case a.hasOmissions, a.mayLackTombstones && view.ExpiredLinkSequence() > 0, a.mayHaveOwners && a.mayLackLinkRows && view.CountAfter(0) > 0:
 		return true, nil
 	case a.mayHaveOwners:
 		return view.MayHaveRemoved(row)
