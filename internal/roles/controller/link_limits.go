@@ -2,7 +2,6 @@ package controller
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -56,19 +55,4 @@ func (l *linkLimits) addToCondition(writes *client.Condition, clusterMap *cluste
 		writes.State = client.WritesPartlyRefused
 	}
 	writes.Description += fmt.Sprintf(" Batches that name an erased subject in a new trace get 503, because link tombstones have used their share of the disk reserve of %s.", clusterMap.GetNodeName(id))
-}
-
-// HasControllerBelowDiskReserve reports whether the last heartbeat of a controller that is up had cluster.Report.IsDiskLow. Only the leader knows.
-func (s *Service) HasControllerBelowDiskReserve() bool {
-	l := s.leadership.Load()
-	if l == nil {
-		return false
-	}
-	members := s.listControlMembers()
-	l.liveness.mutex.Lock()
-	defer l.liveness.mutex.Unlock()
-	return slices.ContainsFunc(members, func(id uint64) bool {
-		c := l.liveness.contacts[cluster.NodeID(id)]
-		return c != nil && c.isUp() && c.report != nil && c.report.IsDiskLow
-	})
 }

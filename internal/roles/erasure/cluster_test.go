@@ -2,7 +2,6 @@ package erasure_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -36,7 +35,6 @@ import (
 	"github.com/torvik/tombline/internal/roles/erasure"
 	"github.com/torvik/tombline/internal/roles/links"
 	"github.com/torvik/tombline/internal/roles/membership"
-	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 	"github.com/torvik/tombline/internal/testsupport/membertest"
 	"github.com/torvik/tombline/internal/testsupport/peertest"
@@ -83,10 +81,9 @@ type testNode struct {
 	api           *client.Client
 	closers       []func()
 
-	mutex     sync.Mutex
-	adjust    func(*cluster.Acknowledgement)
-	backfill  cluster.BackfillProgress
-	isDiskLow bool
+	mutex    sync.Mutex
+	adjust   func(*cluster.Acknowledgement)
+	backfill cluster.BackfillProgress
 }
 
 type testCluster struct {
@@ -186,8 +183,7 @@ func (c *testCluster) startNode(index int, fs vfs.FS, directory string) *testNod
 				PartitionCount: partitionCount, ExpectedNodeCount: len(c.nodes), Secret: peertest.Secret, LedgerHead: func() logpos.Sequence { return n.service.Ledger.Head() },
 				Clock: identity.Clock(),
 			}), links.Config{View: n.agent, MaxDirectCallCount: c.maxDirectCallCount, MaxProvisionalCount: c.maxProvisionalCount, CoreCount: c.coreCount,
-				Finder: &c.finder, Clock: identity.Clock(), Horizon: settings.Fixed(linkHorizon), Retention: settings.Fixed(retention + c.addedRetention),
-				CommitReplicatedLinks: func(context.Context, []store.ReplicatedLinkBatch) error { return errors.ErrUnsupported }})
+				Finder: &c.finder, Clock: identity.Clock(), Horizon: settings.Fixed(linkHorizon), Retention: settings.Fixed(retention + c.addedRetention)})
 			return n.group.Start(initialVoters)
 		}
 	}
@@ -249,7 +245,7 @@ func (n *testNode) holdBack(kind cluster.ConsumerKind, limit watermark.Stamp) {
 func (n *testNode) collectReport() cluster.Report {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	report := cluster.Report{Serving: true, Backfill: n.backfill, IsDiskLow: n.isDiskLow}
+	report := cluster.Report{Serving: true, Backfill: n.backfill}
 	for _, consumer := range n.agent.Map().ListConsumers() {
 		if consumer.Node == n.agent.LocalID() {
 			acknowledgement := cluster.Acknowledgement{Kind: consumer.Kind, Epoch: consumer.Epoch, Watermark: n.tombstones.View().Stamp()}

@@ -3,7 +3,6 @@ package links
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -86,6 +85,4 @@ func (s *evidenceStore) handleResolveDerivedLinks(ctx context.Context, _ cluster
 type evidenceStore struct {
 	*Searcher
 	throttle *scanThrottle
-	// depositsFullAt is when checkDepositBacklog has last found the backlog full, or nil.
-	depositsFullAt atomic.Pointer[time.Time]
 }

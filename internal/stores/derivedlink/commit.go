@@ -58,10 +58,7 @@ func (q *Queue) CommitOldest(ctx context.Context) (time.Duration, error) {
 	}
 	groups := q.closeGroups()
 	if err := q.replicateGroups(ctx, groups); errors.Is(err, errNotReplicated) {
-		// The ledger may be short of space, and the files of the replicated groups take some.
-		if groups = groups[:q.countReplicated(groups)]; len(groups) == 0 {
-			return retryDelay / 10, nil
-		}
+		return retryDelay / 10, nil
 	} else if err != nil {
 		return NoWork, err
 	}

@@ -39,8 +39,6 @@ type linkGroup struct {
 	links []derivedLink
 	// isReplicated is set once the ledger has a copy, and isDelegated if only the controller leader commits them. Queue.mutex guards both.
 	isReplicated, isDelegated bool
-	// The first replicatedCount links need no further replication. Queue.mutex guards it.
-	replicatedCount int
 	// lacksProtection is set until closeGroups has passed links to addStoredProtection. Queue.mutex guards it.
 	lacksProtection bool
 }

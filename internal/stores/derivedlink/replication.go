@@ -74,7 +74,7 @@ func (q *Queue) replicateGroups(ctx context.Context, groups []*linkGroup) (err e
 func (q *Queue) replicateGroup(ctx context.Context, group *linkGroup) (err error) {
 	rules := q.config.Committer.Tombstones.View().Stamp().Rules
 	q.mutex.Lock()
-	links, isReplicated, replicatedCount := group.links, group.isReplicated, group.replicatedCount
+	links, isReplicated := group.links, group.isReplicated
 	q.mutex.Unlock()
 	if isReplicated || rules == 0 && !q.config.IsSpill {
 		return nil
@@ -88,50 +88,18 @@ func (q *Queue) replicateGroup(ctx context.Context, group *linkGroup) (err error
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The links of a missing file are committed.
 		return err
 	}
-	for chunk := range slices.Chunk(links[min(replicatedCount, len(links)):], MaxBatchLinkCount) {
-		if err := q.replicateChunk(ctx, chunk, rules, group.limit); err != nil {
+	// Each copy of an expired record queues its own link, and most of those may be needless.
+	links = slices.DeleteFunc(slices.Clone(links), func(derived derivedLink) bool { return derived.isInLinkShard || derived.expiredArrival != 0 })
+	for chunk := range slices.Chunk(links, MaxBatchLinkCount) {
+		if err := q.sendBatch(ctx, &ReplicatedBatch{Links: encodeLinks(chunk), Rules: rules, Limit: group.limit}); err != nil {
 			return err
 		}
-		replicatedCount += len(chunk)
-		q.mutex.Lock()
-		group.replicatedCount = replicatedCount
-		q.mutex.Unlock()
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	// A spill must acknowledge erasures while storage is down. After a rule change, ScanDerivedLinks needs its links.
 	group.isReplicated, group.isDelegated = true, rules == 0
 	return nil
-}
-
-// replicateChunk sends those of links that need a copy in the ledger.
-func (q *Queue) replicateChunk(ctx context.Context, links []derivedLink, rules logpos.Sequence, limit watermark.Stamp) error {
-	view, isDelayed := q.config.Committer.Tombstones.View(), q.hasReplicationFailed.Load()
-	links = slices.DeleteFunc(slices.Clone(links), func(derived derivedLink) bool {
-		// Each copy of an expired record queues its own link, and most of those may be needless.
-		if derived.isInLinkShard || derived.expiredArrival != 0 {
-			return true
-		} else if !isDelayed {
-			return false
-		}
-		// Discovery or another copy may have committed it meanwhile.
-		isCommitted, err := derived.isCommitted(view)
-		return isCommitted && err == nil
-	})
-	if len(links) == 0 {
-		return nil
-	}
-	return q.sendBatch(ctx, &ReplicatedBatch{Links: encodeLinks(links), Rules: rules, Limit: limit})
-}
-
-// countReplicated returns how many of groups, from the first on, the ledger has a copy of.
-func (q *Queue) countReplicated(groups []*linkGroup) (count int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for count < len(groups) && groups[count].isReplicated {
-		count++
-	}
-	return count
 }
 
 var errNotReplicated = errors.New("the ledger has not taken the derived links")

@@ -61,16 +61,6 @@ func ReadOldestReplicatedLinks(reader control.Reader) (keys [][]byte, linkBatche
 	return keys, linkBatches, errors.Join(err, scanError)
 }
 
-// HasReplicatedLinkBytes reports whether the stored batches have at least minBytes.
-func HasReplicatedLinkBytes(reader control.Reader, minBytes int) (bool, error) {
-	sizeBytes := 0
-	err := reader.Scan([]byte(replicatedLinksPrefix), control.PrefixEnd([]byte(replicatedLinksPrefix)), false, func(_, value []byte) bool {
-		sizeBytes += len(value)
-		return sizeBytes < minBytes
-	})
-	return sizeBytes >= minBytes, err
-}
-
 // limitToReplicatedLinks lowers completed to the limit of each deposit. The first key with a limit sequence has the lowest
 // rules of those, and later keys have higher sequences. So it reads one deposit, or one a sequence during a rule change.
 func limitToReplicatedLinks(reader control.Reader, state State, completed watermark.Stamp) (watermark.Stamp, error) {
