@@ -21,7 +21,7 @@ import (
 const (
 	// maxRequestBytes leaves room for the options beside the content, which is in base64.
 	maxRequestBytes = client.MaxErasureFileBytes/3*4 + 1<<20
-	// maxConcurrentFileCount bounds the memory of files that are being parsed. Others wait.
+	// maxConcurrentFileCount bounds the memory of files that are being received or wait for the parseBudget. Others wait.
 	maxConcurrentFileCount = 4
 )
 
@@ -35,11 +35,12 @@ type handler struct {
 	// A large request holds one of largeFileSlots from before its upload. A small one
 	// takes one of smallFileSlots after it, so that no slow client delays it.
 	largeFileSlots, smallFileSlots platform.Semaphore
+	parseBudget                    parseBudget
 }
 
 // Register adds the route to mux.
 func Register(mux *api.Mux, ledger *erasure.Client, engine *execute.Engine, finder *discovery.Finder, readers *reader.Registry, riderServices *riderservice.Client) {
-	h := &handler{mux: mux, ledger: ledger, engine: engine, finder: finder, readers: readers, riderServices: riderServices}
+	h := &handler{mux: mux, ledger: ledger, engine: engine, finder: finder, readers: readers, riderServices: riderServices, parseBudget: newParseBudget()}
 	h.largeFileSlots, h.smallFileSlots = platform.NewSemaphore(maxConcurrentFileCount), platform.NewSemaphore(maxConcurrentFileCount)
 	mux.Handle("POST /api/v1/erasures/file", api.ScopeErase, func(w http.ResponseWriter, r *http.Request) error {
 		response, err := h.processFile(w, r)
@@ -61,8 +62,12 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 	if err != nil {
 		return nil, err
 	}
-	file, err := readFile(request, matcher)
+	releaseMemory, err := h.parseBudget.acquire(ctx, request.Content)
 	if err != nil {
+		return nil, err
+	}
+	file, err := readFile(request, matcher)
+	if releaseMemory(); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "%v", err)
 	}
 	// Only the selected rows remain in memory, so slow counts need not delay another filing.
