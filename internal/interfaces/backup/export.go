@@ -99,6 +99,12 @@ func (s *Service) handleExport(ctx context.Context, _ cluster.NodeID, request *e
 		if err != nil {
 			return err
 		}
+		// The audit event of that backup then decides alone.
+		if !containsReplaced && replaced.ID != "" {
+			if containsReplaced, err = restore.IsHistoryCompacted(reader); err != nil {
+				return err
+			}
+		}
 		// Revocations, downloads, attestations and audit events take no sequence.
 		if containsReplaced && replaced.ID != "" {
 			if containsReplaced, err = audit.ContainsBackup(ctx, reader, replaced.ID); err != nil {

@@ -266,7 +266,7 @@ func (w *Writer) expireLinks(request *UptimeRequest) error {
 		w.Tx.Delete(MakeKey(LinkPrefix, uint64(through)))
 		w.State.Links.ExpiredThrough = max(w.State.Links.ExpiredThrough, through)
 	}
-	return errors.Join(expireSharedTraces(w.Tx, request.EvidenceCutoff), w.SkipSequences(w.State.Head.Sequence+1))
+	return errors.Join(expireSharedTraces(w.Tx, request.EvidenceCutoff), w.compactExpiredEntries(), w.SkipSequences(w.State.Head.Sequence+1))
 }
 
 // appendBarrier appends an empty entry. Each partition logs it after the markers that it has

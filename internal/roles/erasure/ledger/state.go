@@ -78,6 +78,8 @@ type linkState struct {
 	BlockingSequence logpos.Sequence `json:"blocking_sequence,omitempty"`
 	// ExpiredThrough is the last link entry that has expired.
 	ExpiredThrough logpos.Sequence `json:"expired_through,omitempty"`
+	// CompactedThrough is the end of the last delta that compactExpiredEntries has visited.
+	CompactedThrough logpos.Sequence `json:"compacted_through,omitempty"`
 	// UnscannedSince, unless 0, is the uptime since which the search for late links has failed.
 	UnscannedSince time.Duration `json:"unscanned_since,omitempty"`
 	// DerivedThrough is the end of the last batch with a Limit.

@@ -78,6 +78,12 @@ func ReadHistory(ctx context.Context, reader control.Reader, copySequence logpos
 	return formatDigest(), containsCopy, err
 }
 
+// IsHistoryCompacted reports whether deltas may have changed, so that ReadHistory can miss a copy that the ledger contains.
+func IsHistoryCompacted(reader control.Reader) (bool, error) {
+	state, err := ledger.ReadState(reader)
+	return state.Links.CompactedThrough > 0, err
+}
+
 // hasDelta reports whether the ledger has the delta that ended at sequence and whose hexadecimal SHA-256 is digest.
 func hasDelta(reader control.Reader, sequence logpos.Sequence, digest string) (bool, error) {
 	encoded, found, err := reader.Get(ledger.MakeKey(ledger.DeltaPrefix, uint64(sequence)))

@@ -204,7 +204,19 @@ func (r *backupMerger) restoreDelta(pair control.Pair) error {
 	if err := delta.UnmarshalBinary(pair.Value); err != nil {
 		return rejectUndecodable(err)
 	}
+	// A compaction of either copy changes the bounds of empty deltas, which is no fork.
+	if head := r.State.Head.Sequence; delta.After < min(head, max(r.State.Links.CompactedThrough, r.Backup.Links.CompactedThrough)) && ledger.IsCompactable(&delta) {
+		isShared, err := ledger.HasOnlyCompactableDeltas(r.Tx, delta.After, delta.Through)
+		if err != nil || isShared && delta.Through <= head {
+			return err
+		} else if isShared {
+			delta.After = head
+		}
+	}
 	if r.IsAhead = delta.After == r.State.Head.Sequence; r.IsAhead {
+		if delta.After < r.Backup.Links.CompactedThrough {
+			r.State.Links.CompactedThrough = delta.Through
+		}
 		return r.adoptDelta(delta)
 	}
 	return r.moveDelta(delta, pair.Value)
