@@ -1,9 +1,11 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"time"
 
@@ -27,25 +29,47 @@ const (
 // needs its links also after its deletion: the holder acknowledges erasures by the link tombstones that discovery finds.
 // So does an export whose downloaded traces the ledger has yet to look up.
 func ReadOldestPin(reader control.Reader, clusterMap *cluster.Map) (catalog.LinkPin, error) {
-	oldest, endedPins := catalog.LinkPin{CommittedRound: math.MaxUint64, RowsExpiredThrough: math.MaxUint64}, map[string]catalog.LinkPin{}
-	err := control.ScanPrefix(reader, catalogPrefix, func(pair control.Pair) error {
-		var stored entry
-		err := json.Unmarshal(pair.Value, &stored)
-		if holder := clusterMap.FindNode(stored.Holder); !stored.IsDestroyed && (holder == nil || !holder.Decommissioned) {
+	oldest := catalog.LinkPin{CommittedRound: math.MaxUint64, RowsExpiredThrough: math.MaxUint64}
+	scanError := scanUndestroyedEntries(reader, func(stored *entry) {
+		if holder := clusterMap.FindNode(stored.Holder); holder == nil || !holder.Decommissioned {
 			oldest = oldest.Min(stored.LinkPin)
-		} else {
-			endedPins[stored.ID] = stored.LinkPin
 		}
-		return err
 	})
 	// This read follows the scan, because a download is recorded before its export ends.
-	unresolvedIDs, listError := ledger.ListUnresolvedExports(reader)
-	for _, id := range unresolvedIDs {
-		if pin, hasEnded := endedPins[id]; hasEnded {
-			oldest = oldest.Min(pin)
+	unresolved, err := listUnresolvedEntries(reader)
+	for _, stored := range unresolved {
+		if stored != nil {
+			oldest = oldest.Min(stored.LinkPin)
 		}
 	}
-	return oldest, cmp.Or(err, listError)
+	return oldest, cmp.Or(scanError, err)
+}
+
+// scanUndestroyedEntries visits the entries without IsDestroyed. The others stay for ever, so it does not decode them.
+func scanUndestroyedEntries(reader control.Reader, visit func(*entry)) error {
+	// A JSON string cannot hold this text, because it escapes its quotes.
+	destroyedMember := []byte(`"is_destroyed":true`)
+	return control.ScanPrefix(reader, catalogPrefix, func(pair control.Pair) error {
+		if bytes.Contains(pair.Value, destroyedMember) {
+			return nil
+		}
+		stored := new(entry)
+		err := json.Unmarshal(pair.Value, stored)
+		visit(stored)
+		return err
+	})
+}
+
+// listUnresolvedEntries returns the entry of each of ledger.ListUnresolvedExports, or nil for one that the catalog lacks.
+func listUnresolvedEntries(reader control.Reader) ([]*entry, error) {
+	ids, err := ledger.ListUnresolvedExports(reader)
+	entries := make([]*entry, len(ids))
+	for index := 0; index < len(ids) && err == nil; index++ {
+		if entries[index], err = readEntry(reader, ids[index]); errors.Is(err, errUnknownExport) {
+			err = nil
+		}
+	}
+	return entries, err
 }
 
 // reportDestroyed records that this node has no file of export id. An entry that is running or ready fails with reason.

@@ -1,7 +1,10 @@
 package export
 
 import (
+	"errors"
 	"math"
+	"runtime"
+	"strconv"
 	"testing"
 	"testing/synctest"
 
@@ -65,5 +68,24 @@ func TestOnlyExportsWithFilesHoldLinksBack(t *testing.T) {
 		requireRound(20)
 		clusterMap.Nodes[1].Decommissioned = true
 		requireRound(math.MaxUint64)
+	})
+}
+
+func TestScansOfTheCatalogKeepNothingOfEndedExports(t *testing.T) {
+	const exportCount = 20_000
+	controltest.RunFirstCommand(t, func(tx *control.Tx) error {
+		for index := range exportCount {
+			if _, err := writeEntry(tx, &entry{ID: strconv.Itoa(index), Holder: 1, State: client.ExportExpired, IsDestroyed: true}); err != nil {
+				return err
+			}
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, pinError := ReadOldestPin(tx, &cluster.Map{})
+		_, listError := listLinkUsers(tx, &linkUsersRequest{Through: 1})
+		if runtime.ReadMemStats(&after); after.Mallocs-before.Mallocs > exportCount {
+			t.Errorf("two scans of %d ended exports make %d allocations, expected fewer than one for each", exportCount, after.Mallocs-before.Mallocs)
+		}
+		return errors.Join(pinError, listError)
 	})
 }

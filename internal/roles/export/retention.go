@@ -2,7 +2,6 @@ package export
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/catalog"
-	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
 // A segment that no round has taken expires together with its link rows, which no pin can keep.
@@ -49,23 +47,21 @@ func registerLinkUsers(group *control.Group) {
 }
 
 func listLinkUsers(reader control.Reader, request *linkUsersRequest) (*linkUsersResponse, error) {
-	response, isUnaffected := new(linkUsersResponse), map[string]bool{}
+	response := new(linkUsersResponse)
 	if header, err := catalog.ReadLayoutHeader(reader); err != nil || header.GetFrontier(request.Partition) >= request.Through {
 		return response, err
 	}
-	err := control.ScanPrefix(reader, catalogPrefix, func(pair control.Pair) error {
-		var stored entry
-		err := json.Unmarshal(pair.Value, &stored)
-		if stored.Signal == record.Metrics.String() || stored.OldestLinkArrival > request.Arrival {
-			isUnaffected[stored.ID] = true
-		} else if !stored.IsDestroyed {
-			response.Entries = append(response.Entries, stored)
+	mayNeedLinks := func(stored *entry) bool {
+		return stored == nil || stored.Signal != record.Metrics.String() && stored.OldestLinkArrival <= request.Arrival
+	}
+	err := scanUndestroyedEntries(reader, func(stored *entry) {
+		if mayNeedLinks(stored) {
+			response.Entries = append(response.Entries, *stored)
 		}
-		return err
 	})
 	// This read follows the scan, because a download is recorded before its export ends.
-	unresolvedIDs, listError := ledger.ListUnresolvedExports(reader)
-	response.HasDownloads = slices.ContainsFunc(unresolvedIDs, func(id string) bool { return !isUnaffected[id] })
+	unresolved, listError := listUnresolvedEntries(reader)
+	response.HasDownloads = slices.ContainsFunc(unresolved, mayNeedLinks)
 	return response, errors.Join(err, listError)
 }
 
