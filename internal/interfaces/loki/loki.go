@@ -25,6 +25,12 @@ const (
 
 type object = map[string]any
 
+// annotatedData is the result of a handler that can have warnings.
+type annotatedData struct {
+	data     any
+	warnings []string
+}
+
 // newResultEncoder returns the member "data" of a query whose result has one element for each of
 // items. A streaming decoder needs resultType and encodingFlags before result.
 func newResultEncoder[Item any](resultType string, isCategorized bool, items []*Item, addItem func(*api.JSONStream, *Item)) compat.Encoder {
@@ -56,7 +62,11 @@ func Register(mux *api.Mux, backend compat.Backend) {
 	} {
 		wrap := func(ctx context.Context, r *compat.Request) (any, error) {
 			data, err := handler(ctx, r)
-			return compat.NewSuccess(data), err
+			result, isAnnotated := data.(annotatedData)
+			if isAnnotated {
+				data = result.data
+			}
+			return compat.NewAnnotatedSuccess(data, result.warnings, nil), err
 		}
 		backend.Handle(mux, "GET /loki/api/v1/"+path, formatError, wrap)
 		backend.Handle(mux, "POST /loki/api/v1/"+path, formatError, wrap)
@@ -106,11 +116,13 @@ func handleInstantQuery(ctx context.Context, r *compat.Request) (any, error) {
 	if parsed.operators == "" {
 		return nil, status.Errorf(status.InvalidArgument, "a log query is not supported as an instant query: use query_range")
 	}
-	matrix, err := newEvaluation(r, steps{start: instant, count: 1}).evaluateMetric(ctx, parsed)
+	e := newEvaluation(r, steps{start: instant, count: 1})
+	matrix, err := e.evaluateMetric(ctx, parsed)
 	if err == nil && parsed.isScalar {
 		return object{"resultType": "scalar", "result": matrix[0].Values[0], "stats": object{}}, nil
 	}
-	return newResultEncoder("vector", false, matrix, func(s *api.JSONStream, item *series) { addSeries(s, item.Metric, "value", item.Values[0]) }), err
+	data := newResultEncoder("vector", false, matrix, func(s *api.JSONStream, item *series) { addSeries(s, item.Metric, "value", item.Values[0]) })
+	return annotatedData{data, e.warnings}, err
 }
 
 func handleRangeQuery(ctx context.Context, r *compat.Request) (any, error) {
@@ -126,8 +138,10 @@ func handleRangeQuery(ctx context.Context, r *compat.Request) (any, error) {
 	if err := cmp.Or(err, compat.CheckSteps(start, end, step)); err != nil {
 		return nil, err
 	}
-	matrix, err := newEvaluation(r, steps{start: start, interval: int64(step), count: (end-start)/int64(step) + 1}).evaluateMetric(ctx, parsed)
-	return newResultEncoder("matrix", false, matrix, func(s *api.JSONStream, item *series) { addSeries(s, item.Metric, "values", item.Values) }), err
+	e := newEvaluation(r, steps{start: start, interval: int64(step), count: (end-start)/int64(step) + 1})
+	matrix, err := e.evaluateMetric(ctx, parsed)
+	data := newResultEncoder("matrix", false, matrix, func(s *api.JSONStream, item *series) { addSeries(s, item.Metric, "values", item.Values) })
+	return annotatedData{data, e.warnings}, err
 }
 
 func searchLogs(ctx context.Context, r *compat.Request, selection query.Query, stages pipeline) (any, error) {

@@ -56,6 +56,7 @@ type evaluation struct {
 	times        steps
 	// seriesCount is that of the range aggregations so far.
 	seriesCount int64
+	warnings    []string
 }
 
 func newEvaluation(r *compat.Request, times steps) *evaluation {

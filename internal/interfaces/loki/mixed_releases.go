@@ -147,10 +147,11 @@ func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
 		if conversion := expression.Function(c.Text); conversion != expression.FunctionNumber {
 			return expression.NewComputedKey(conversion, "", line)
 		}
-		d.addProbe("unwrap", matchLine(`^(?i:[-+]?(?:nan|inf|infinity|0x.*p.*))$`))
+		d.addProbe("unwrap", matchLine(`^(?i:[-+]?(?:nan|inf|infinity|0x.*p.*|[\d.e+-]*\d_[\d_.e+-]*))$`))
 		return line
 	case expression.FunctionJSONError:
 		c.Member = ""
+		d.addProbe("json", matchLine(`,\s*\}`), matchLine(`^\s*\{`))
 	case expression.FunctionLogfmt:
 		d.addProbe("logfmt", newTextFilter(line, expression.Contains, `\`), matchLine(`(?s)\\'|="(?:[^"\\]|\\.)*[\x00-\x1f]`))
 	case expression.FunctionDecolorize:
@@ -166,7 +167,7 @@ func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
 			opening = `^\s*\[`
 		}
 		d.addProbe("json with a list of fields", matchLine(opening), newTextFilter(key, expression.Equal, ""),
-			expression.Filter{Alternatives: [][]expression.Filter{{isMalformed}, {matchLine(`\}\s*[^\s,\]}]|^\s*\{[^{]*\}\s*\S|NaN|Infinity`)}}})
+			expression.Filter{Alternatives: [][]expression.Filter{{isMalformed}, {matchLine(`\}\s*[^\s,\]}]|^\s*\{[^{]*\}\s*\S|[^\s}\]]\s*$|NaN|Infinity`)}}})
 	}
 	return key
 }

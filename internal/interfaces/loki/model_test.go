@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -249,6 +251,9 @@ func TestMetricQueriesMatchAModel(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		lines, rows := generateLines(random)
 		count := func(_ context.Context, request query.CountRequest) (*query.CountResult, error) {
+			if keyCount := len(request.GroupBy); seed == 2 && keyCount > 0 && request.Measure != nil && reflect.DeepEqual(request.GroupBy[keyCount-1], *request.Measure) {
+				return nil, status.Errorf(status.LimitExceeded, "too many groups")
+			}
 			// The releases agree on the generated lines.
 			if seed == 1 {
 				new(downgrade).rewriteRequest(&request.Query, listKeys(request))
@@ -265,8 +270,10 @@ func TestMetricQueriesMatchAModel(t *testing.T) {
 			e := &evaluation{view: view, count: count, chargeMemory: func(int) error { return nil }, times: times}
 			matrix, err := e.evaluateMetric(t.Context(), parsed)
 			require.NoError(t, err)
-			tolerance := 1e-9
-			if strings.HasPrefix(test.source, "quantile") {
+			tolerance, isEstimate := 1e-9, seed == 2 && strings.HasPrefix(test.source, "quantile")
+			if isEstimate != (len(e.warnings) > 0) {
+				t.Errorf("seed %d: %s has the warnings %q, expected one only for an estimate", seed, test.source, e.warnings)
+			} else if isEstimate {
 				tolerance = 1.0 / 64
 			}
 			for index := range times.count {

@@ -161,7 +161,7 @@ func (p *parser) checkDepth(depth int) {
 func (p *parser) parseSelector() {
 	p.expect("{")
 	for hasMatcher := !p.isAt("}"); hasMatcher; hasMatcher = p.accept(",") {
-		p.addFilter([]condition{p.parseLabelCondition()})
+		p.addFilter([]condition{p.parseLabelCondition(anchorRegex)})
 	}
 	p.logs.matcherCount = len(p.logs.conditions)
 	p.expect("}")

@@ -194,7 +194,7 @@ func (p *parser) parseAlternatives(depth int) []condition {
 				terms = append(terms, p.parseAlternatives(depth+1)...)
 				p.expect(")")
 			} else {
-				terms = append(terms, p.parseLabelCondition())
+				terms = append(terms, p.parseLabelCondition(anchorFilterRegex))
 			}
 		}
 		if p.accept(",") || p.isAt("(") || p.current.kind == tokenIdentifier && !p.isAt("or") {
@@ -217,7 +217,7 @@ func (p *parser) isBeforeComparison() bool {
 	return lookahead.isAt("= == =~ > >= < <=")
 }
 
-func (p *parser) parseLabelCondition() condition {
+func (p *parser) parseLabelCondition(anchorMatcher func(regex string) string) condition {
 	filter := condition{label: p.parseLabel()}
 	if !p.isAt(labelOperators) {
 		p.fail("expected one of " + labelOperators)
@@ -229,7 +229,7 @@ func (p *parser) parseLabelCondition() condition {
 	}[symbol]
 	switch {
 	case symbol == "=~" || symbol == "!~":
-		filter.value = anchorRegex(p.parseRegex())
+		filter.value = anchorMatcher(p.parseRegex())
 	case p.current.kind == tokenString && (symbol == "=" || symbol == "!="):
 		filter.value = p.advance().text
 	case p.isAt("ip") && (symbol == "=" || symbol == "!="):

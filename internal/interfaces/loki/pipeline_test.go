@@ -51,6 +51,15 @@ var pipelineCases = []pipelineCase{
 	{`{} |> "a<_>b"`, `ab;a b`, `a b {}`, false},
 	{`{} |= ip("2001:db8::/32")`, `added:2001:db8::1;[2001:db8::2]:80;1:2001:db8::3`, `added:2001:db8::1 {};[2001:db8::2]:80 {}`, true},
 	{`{} | json | a != ip("10.0.0.0/8")`, `{"a":"10.0.0.1:80"};{"a":"11.0.0.1"};{};text`, `{"a":"11.0.0.1"} {a=11.0.0.1};text {__error__=JSONParserErr}`, false},
+	// A dot against a line break. The results are those of Loki 3.5.8.
+	{`{} | json | a=~"x.y" or a=~"x.+" or a=~"x.*y" or a=~".*(x|yy).*" or a=~"^x.*$"`, `{"a":"x\ny"};{"a":"x y"}`, `{"a":"x y"} {a=x y}`, false},
+	{`{} | json | a!~".*x.*y.*" | line_format "{{.b}}" | keep b`, `{"a":"x\ny","b":1};{"a":"x y","b":2}`, `1 {b=1}`, false},
+	{`{} | json | a=~".*", a=~"(.+)", a=~"(?i).*X.*|.*z.*", a=~"x.*|xz.*", a=~"(?s)x.y" | line_format "{{.b}}" | keep b`, `{"a":"x\ny","b":1}`, `1 {b=1}`, false},
+	// Lines that release 0.4.0 reads differently.
+	{`{} | json | __error__=""`, `{"a":"x",}`, `{"a":"x",} {a=x}`, true},
+	{`{} | json | __error__=""`, `{"a":"x"};{"a":"x;text`, `{"a":"x"} {a=x}`, false},
+	{`{} | json c | c=""`, `{"a":{"b":1}}, tail`, `{"a":{"b":1}}, tail {}`, true},
+	{`sum(sum_over_time({} | logfmt | unwrap a | __error__="" [1m]))`, `a=1_000`, `{} 1000`, true},
 	// Errors in metric queries.
 	{`sum(count_over_time({} | json [1m]))`, `{};text`, `error JSONParserErr`, false},
 	{`absent_over_time({} | json [1m])`, `text`, `error JSONParserErr`, false},
@@ -69,6 +78,8 @@ var pipelineCases = []pipelineCase{
 	{`sum(sum_over_time({} | logfmt | unwrap a | __error__="" [1m]))`, `a=2;a=NaN`, `error SampleExtractionErr`, true},
 	{`sum(sum_over_time({} | logfmt | unwrap a | __error__!="SampleExtractionErr" [1m]))`, `a=2;a=x`, `{} 2`, true},
 	// Series and operators.
+	{`quantile_over_time(0.5, {} | logfmt | unwrap a [1m]) by ()`, `a=1000;a=1010;a=1010.0;a=-3;a=2000;text`, `{} 1010`, false},
+	{`quantile_over_time(0.75, {} | logfmt | unwrap a [3s]) by ()`, `a=5000;a=-1001;a=1003;a=1`, `{} 502`, false},
 	{`count_over_time({} | logfmt [1m])`, `a=1;a=1 text;a=2`, `{a=1 detected_level=unknown} 2;{a=2 detected_level=unknown} 1`, false},
 	{`count_over_time({} | keep a | logfmt [1m])`, `a=1 b=2`, `{a=1 b=2} 1`, false},
 	{`count_over_time({} | pattern "<detected_level>" [1m])`, `x`, `{detected_level=unknown detected_level_extracted=x} 1`, false},

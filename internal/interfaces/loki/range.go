@@ -102,7 +102,7 @@ func (e *evaluation) evaluateRange(ctx context.Context, r *rangeAggregation) ([]
 	}
 	layout := r.planSeries()
 	request.GroupBy = r.listGroupKeys(layout)
-	result, err := e.count(ctx, request)
+	result, hasSampleGroups, err := e.countSamples(ctx, r, request)
 	if layout.hasRecord && status.Is(err, status.LimitExceeded) {
 		return nil, status.Errorf(status.LimitExceeded, "%v. Each label of a line splits the series of a range: put the range in sum by, or add keep", err)
 	} else if err != nil {
@@ -118,7 +118,7 @@ func (e *evaluation) evaluateRange(ctx context.Context, r *rangeAggregation) ([]
 	}
 	var points []point
 	for key, s := range seriesByLabels {
-		if points, err = r.appendPoints(ctx, points[:0], s.buckets, times); err == nil {
+		if points, err = r.appendPoints(ctx, points[:0], s.buckets, times, hasSampleGroups); err == nil {
 			err = e.chargeMemory(len(points) * pointBytes)
 		}
 		if err != nil {
@@ -205,7 +205,12 @@ func (r *rangeAggregation) getAbsentLabels() labelSet {
 }
 
 // appendPoints appends the value of r for each of times that has one. buckets is in time order.
-func (r *rangeAggregation) appendPoints(ctx context.Context, points []point, buckets []expression.Group, times steps) ([]point, error) {
+// hasSampleGroups is that of countSamples.
+func (r *rangeAggregation) appendPoints(ctx context.Context, points []point, buckets []expression.Group, times steps, hasSampleGroups bool) ([]point, error) {
+	var samples *sampleWindow
+	if hasSampleGroups {
+		samples = newSampleWindow(buckets)
+	}
 	var count uint64
 	var statistics []*expression.Statistics
 	first, end := 0, 0
@@ -213,15 +218,19 @@ func (r *rangeAggregation) appendPoints(ctx context.Context, points []point, buc
 		instant := times.getTime(index)
 		for ; end < len(buckets) && int64(buckets[end].Time) <= instant; end++ {
 			count += buckets[end].Count
+			samples.addGroup(buckets[end], 1)
 		}
 		for ; first < end && int64(buckets[first].Time) <= instant-int64(r.window); first++ {
 			count -= buckets[first].Count
+			samples.addGroup(buckets[first], -1)
 		}
 		if (count == 0) != (r.function == "absent_over_time") {
 			continue
 		}
 		value := float64(max(count, 1))
-		if count > 0 && buckets[first].Statistics != nil {
+		if samples != nil {
+			value = samples.computeQuantile(r.quantile)
+		} else if count > 0 && buckets[first].Statistics != nil {
 			if err := ctx.Err(); err != nil {
 				return nil, err
 			}
