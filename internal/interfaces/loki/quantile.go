@@ -11,22 +11,39 @@ import (
 	"github.com/torvik/tombline/internal/roles/query/expression"
 )
 
-const estimateWarning = "quantile_over_time is an estimate, within 1.6% for values of one sign, because the range has too many distinct values: add filters, or raise step"
+// maxExactSampleCount bounds the samples of a range whose quantiles are exact. Each can be a group of a count.
+const maxExactSampleCount = 50_000
 
-// countSamples runs request for r. For a quantile it also groups by the sample, and sets hasSampleGroups, unless that exceeds a limit.
-func (e *evaluation) countSamples(ctx context.Context, r *rangeAggregation, request query.CountRequest) (result *query.CountResult, hasSampleGroups bool, err error) {
-	if r.function == "quantile_over_time" {
-		if len(request.GroupBy) < expression.MaxGroupKeyCount {
-			bySample := request
-			bySample.GroupBy, bySample.Measure = append(slices.Clone(request.GroupBy), *request.Measure), new(*request.Measure)
-			if result, err = e.count(ctx, bySample); !status.Is(err, status.LimitExceeded) {
-				return result, true, err
-			}
-		}
-		e.warnings = []string{estimateWarning}
+const estimateWarning = "quantile_over_time is an estimate, within 1.6% for values of one sign. It is exact for up to 50,000 samples in the time range and 15 labels"
+
+// countSamples runs request for r. For a quantile of few samples it counts again with a group for each, and sets hasSampleGroups.
+func (e *evaluation) countSamples(ctx context.Context, r *rangeAggregation, request query.CountRequest) (_ *query.CountResult, hasSampleGroups bool, _ error) {
+	if r.function != "quantile_over_time" {
+		result, err := e.count(ctx, request)
+		return result, false, err
 	}
-	result, err = e.count(ctx, request)
-	return result, false, err
+	// e.count can rewrite the keys of its request.
+	bySample := request
+	bySample.GroupBy, bySample.Measure = append(slices.Clone(request.GroupBy), *request.Measure), new(*request.Measure)
+	result, err := e.count(ctx, request)
+	if err != nil {
+		return nil, false, err
+	}
+	var sampleCount uint64
+	for _, group := range result.Groups {
+		if group.Statistics != nil {
+			sampleCount += group.Statistics.Count
+		}
+	}
+	if sampleCount == 0 {
+		return result, false, nil
+	} else if sampleCount <= maxExactSampleCount && len(bySample.GroupBy) <= expression.MaxGroupKeyCount {
+		if exact, err := e.count(ctx, bySample); !status.Is(err, status.LimitExceeded) {
+			return exact, true, err
+		}
+	}
+	e.warnings = []string{estimateWarning}
+	return result, false, nil
 }
 
 // sampleWindow is a multiset of samples. Each operation takes logarithmic time.
