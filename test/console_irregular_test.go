@@ -124,6 +124,33 @@ func TestConsoleChartsOfIrregularSeries(t *testing.T) {
 	}
 }
 
+// Between the two start times, the first series has more data points than a count has groups.
+func TestConsoleChartsSeriesThatStartInOneBar(t *testing.T) {
+	harness.SkipUnlessSlow(t)
+	t.Parallel()
+	const pointCount = 104_000
+	browser := harness.StartBrowser(t)
+	node := harness.StartCluster(t, harness.Options{PartitionCount: 1, Config: "cut_interval: 300ms\n"}).Nodes[0]
+	metrics, firstTime := pmetric.NewMetrics(), time.Now().Add(-20*time.Minute).Truncate(time.Minute).Add(time.Second)
+	group := metrics.ResourceMetrics().AppendEmpty()
+	group.Resource().Attributes().PutStr("service.name", "charts")
+	early := chartCase{name: "restarted.counter", metricType: pmetric.MetricTypeSum, interval: 400 * time.Microsecond, age: 1500 * time.Microsecond}
+	for index := range pointCount {
+		early.values = append(early.values, float64(index+1))
+	}
+	late := chartCase{name: early.name, metricType: pmetric.MetricTypeSum, values: []float64{900, 907}, interval: time.Second}
+	early.fillMetric(group.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty(), firstTime)
+	late.fillMetric(group.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty(), firstTime.Add(50*time.Second+123456789))
+	body, err := (&pmetric.ProtoMarshaler{}).MarshalMetrics(metrics)
+	require.NoError(t, err)
+	sendBatch(t, node, client.Batch{ID: "restarted", Signal: client.SignalMetrics, Body: body})
+	waitForCount(t, node, client.SignalMetrics, "service.name", "charts", metrics.DataPointCount())
+	browser.OpenMetricChart(node, early.name)
+	if labels, expected := browser.ListBarLabels(), []string{"104,007"}; !slices.Equal(labels, expected) {
+		t.Errorf("the bars are %q, expected %q", labels, expected)
+	}
+}
+
 func TestConsoleLabelsAChartWithTooManyPointsAsAnEstimate(t *testing.T) {
 	harness.SkipUnlessSlow(t)
 	t.Parallel()

@@ -8,6 +8,8 @@
 const seriesKeys = [".resource", ".attributes", ".scope.name", ".start_time"];
 // The previous data point of a series is looked for this long before the first range that the user has selected.
 const lookbackMilliseconds = 600_000;
+// One regular expression selects this many start times. With 1,000 series, their data points are within the group limit.
+const maxStartTimeCount = 64;
 
 // The order of attributes can differ between the data points of a series.
 const sortMembers = (value) => (value?.constructor === Object ? Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1)) : value);
@@ -17,7 +19,8 @@ const isGroupLimit = (error) => error.status === 422;
 const isReset = (sample, previous) => previous !== undefined && sample.first[0] < previous.last[0];
 
 function createSample({ time, keys }, first, last) {
-  return { seriesID: getSeriesID(keys), bucket: time, time: Date.parse(keys[".time"] ?? time), startTime: Date.parse(keys[".start_time"]), first, last };
+  const exactStartTime = keys[".start_time"];
+  return { seriesID: getSeriesID(keys), bucket: time, time: Date.parse(keys[".time"] ?? time), startTime: Date.parse(exactStartTime), exactStartTime, first, last };
 }
 
 // A partial response would replace the complete buckets, so this one is complete or fails.
@@ -70,10 +73,15 @@ async function canFall(count, measures, historyStart) {
 // Returns the IDs of those of newSeries that have a data point at their start time. OTLP so states that the earlier values are unknown.
 async function findUnknownStarts(count, newSeries) {
   const candidates = newSeries.map(({ samples }) => samples[0]).filter(({ bucket, startTime }) => startTime >= Date.parse(bucket));
-  const responses = await Promise.all([...Map.groupBy(candidates, (sample) => sample.bucket).values()].map((samples) => {
-    const startTimes = samples.map((sample) => sample.startTime).sort((a, b) => a - b);
-    const [start, end] = [startTimes[0], startTimes.at(-1) + 1].map(formatBound);
-    return count({ start, end, group_by: [...seriesKeys, ".time"] }, { key: ".start_time", op: "ge", value: start });
+  const chunks = [...Map.groupBy(candidates.sort((a, b) => a.startTime - b.startTime), (sample) => sample.bucket).values()].flatMap((samples) => {
+    const startTimes = [...new Set(samples.map((sample) => sample.exactStartTime))];
+    return [...Map.groupBy(startTimes, (_, index) => Math.floor(index / maxStartTimeCount)).values()];
+  });
+  const responses = await Promise.all(chunks.map((startTimes) => {
+    const [start, end] = [Date.parse(startTimes[0]), Date.parse(startTimes.at(-1)) + 1].map(formatBound);
+    // The other data points of that range can exceed the group limit.
+    const filters = [".time", ".start_time"].map((key) => ({ key, op: "regex", value: startTimes.join("|") }));
+    return count({ start, end, group_by: [...seriesKeys, ".time"] }, ...filters);
   }));
   return new Set(responses.flatMap(({ groups }) => groups).filter(({ keys }) => keys[".time"] === keys[".start_time"]).map(({ keys }) => getSeriesID(keys)));
 }
