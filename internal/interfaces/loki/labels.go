@@ -147,7 +147,9 @@ func (c condition) convertToFilter() expression.Filter {
 		return expression.Filter{Alternatives: alternatives}
 	}
 	filter := expression.Filter{Key: getBodyKey(), Operator: c.operator, Value: c.value, IsNumber: c.isNumber, CompareText: true}
-	if c.label != "" {
+	if c.isNumber && !c.isSample {
+		filter.Key = c.stages.resolveComparedKey(c.label)
+	} else if c.label != "" {
 		filter.Key = c.stages.resolveKey(c.label)
 	} else if formatted := c.stages.resolveLine(); formatted != nil {
 		filter.Key = formatted[0]

@@ -152,6 +152,11 @@ func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
 	case expression.FunctionJSONError:
 		c.Member = ""
 		d.addProbe("json", matchLine(`,\s*\}`), matchLine(`^\s*\{`))
+	case expression.FunctionJSONEmpty:
+		// The label ends as the innermost key does, apart from punctuation.
+		name := strings.TrimRight(c.Text, "_")
+		d.addProbe("a numeric comparison", newTextFilter(line, expression.Contains, `""`), matchLine(name[strings.LastIndex(name, "_")+1:]+`[^"[:alnum:]]*"\s*:\s*""`))
+		return newFirstKey()
 	case expression.FunctionLogfmt:
 		d.addProbe("logfmt", newTextFilter(line, expression.Contains, `\`), matchLine(`(?s)\\'|="(?:[^"\\]|\\.)*[\x00-\x1f]`))
 	case expression.FunctionDecolorize:

@@ -29,6 +29,8 @@ type condition struct {
 	// value is ready for the engine: the regular expression of a label is anchored.
 	value    string
 	isNumber bool
+	// isSample is set for the conversion of unwrap, which skips an empty label.
+	isSample bool
 	// function, unless empty, is applied with the text argument to the label or the line before the comparison.
 	function expression.Function
 	argument string

@@ -258,7 +258,7 @@ func (p *parser) parseRangePipeline(r *rangeAggregation) {
 			return c.containsCondition(func(nested condition) bool { return nested.label == labelError })
 		}) {
 			// Only such a filter pays for a second conversion, which sets the label.
-			conversion := condition{label: r.unwrappedLabel, operator: expression.Equal, value: "0", isNumber: true, function: expression.Function(sample.Text)}
+			conversion := condition{label: r.unwrappedLabel, operator: expression.Equal, value: "0", isNumber: true, isSample: true, function: expression.Function(sample.Text)}
 			p.logs.stages, _ = p.bindConditions([]condition{conversion}, p.logs.stages, sampleError)
 		}
 		p.addFilter(conditions)

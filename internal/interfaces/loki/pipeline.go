@@ -211,6 +211,8 @@ func (k keyNodeCounts) countLabel(label string) int {
 func (k keyNodeCounts) countCondition(c condition) int {
 	if c.function == expression.FunctionContainsIP {
 		return 2*k.countLabel(c.label) + k.errorLabel + 2
+	} else if c.isNumber {
+		return 2 * k.countLabel(c.label)
 	}
 	return k.countLabel(c.label)
 }

@@ -28,8 +28,14 @@ type pipelineCase struct {
 
 var pipelineCases = []pipelineCase{
 	// Conversions.
-	{`{} | logfmt n | n > 4`, `n=6;n=2;n=x;m=1`, `n=6 {n=6};n=x {__error__=LabelFilterErr n=x}`, true},
-	{`{} | logfmt n | n != 4`, `n=6;n=4;m=1`, `n=6 {n=6}`, false},
+	{`{} | logfmt n | n > 4`, `n=6;n=2;n=x;m=1`, `n=6 {n=6};n=x {__error__=LabelFilterErr n=x};m=1 {__error__=LabelFilterErr}`, true},
+	{`{} | logfmt | n != 4`, `n=6;n=4;m=1;n=`, `n=6 {n=6}`, false},
+	{`{} | json | a_n > 4`, `{"a":{"n":""}};{"a":{"n":null}};{}`, `{"a":{"n":""}} {__error__=LabelFilterErr}`, true},
+	{`{} | json | n > 4`, `{"m":"","n":5};{"m":""}`, `{"m":"","n":5} {n=5}`, false},
+	{`{} | json n | label_format m=n | m > 1s`, `{};text`, `{} {__error__=LabelFilterErr}`, true},
+	{`{} | json n | drop n | n > 4`, `{}`, ``, false},
+	{`{} | label_format n="{{.m}}" | n > 4`, `text`, `text {__error__=LabelFilterErr}`, true},
+	{`sum(sum_over_time({} | json n | unwrap n | __error__!="x" [1m]))`, `{"n":2};{}`, `{} 2`, false},
 	{`{} | logfmt n | n > 4, __error__=""`, `n=6;n=x`, `n=6 {n=6}`, true},
 	{`{} | logfmt n | (n > 4 and __error__="") or n="y"`, `n=6;n=x`, `n=6 {n=6}`, true},
 	{`{} | logfmt n | n="x" or n > 4`, `n=x;n=y`, `n=x {n=x};n=y {__error__=LabelFilterErr n=y}`, true},

@@ -14,7 +14,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// LogQLGate guards Filter.Conversion, FunctionConversionError, both functions of samples, the Member of FunctionJSONError and DerivedLogMetadata.
+// LogQLGate guards Filter.Conversion, FunctionConversionError, FunctionJSONEmpty, both functions of samples, the Member of FunctionJSONError and DerivedLogMetadata.
 var LogQLGate = version.NewGate("this LogQL query", 3)
 
 // operatorConverted is the Condition.operator of a filter with a Conversion. No index serves it.

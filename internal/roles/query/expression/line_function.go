@@ -19,6 +19,8 @@ const (
 	// FunctionJSON and FunctionLogfmt are the first field of the line that has the name Text and a value.
 	FunctionJSON   Function = "json"
 	FunctionLogfmt Function = "logfmt"
+	// FunctionJSONEmpty is "true" if the line has a field of FunctionJSON with the name Text and an empty string.
+	FunctionJSONEmpty Function = "json_empty"
 	// FunctionJSONPath is the value under the path Text, such as servers[0].name or headers["User-Agent"].
 	FunctionJSONPath Function = "json_path"
 	// FunctionJSONError is Text if the line is no JSON object. If Member lists names of fields, separated
@@ -182,6 +184,10 @@ func (f *LineFunction) Compute(line, member string) (result string) {
 		return strconv.FormatBool(f.isAddress(line))
 	case FunctionJSON:
 		ForEachJSONField(line, selectField)
+	case FunctionJSONEmpty:
+		if strings.Contains(line, `""`) {
+			ForEachJSONField(line, func(name []byte, value string) bool { return value != "" || selectField(name, "true") })
+		}
 	case FunctionLogfmt:
 		ForEachLogfmtField(line, selectField)
 	case FunctionJSONPath:
