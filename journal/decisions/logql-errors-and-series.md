@@ -34,4 +34,4 @@ A range that needs all labels is always a 409 in a mixed cluster: 0.4.0 has no k
 
 The check for errors reads a line a second time, which doubled one query. Reading plain members without the iterator takes 260 instead of 780 ns up to the second field, and `FuzzLineFields` compares both ways. A line that starts with a nested object or an escape gains nothing, so a metric query over such lines without `drop __error__` still costs up to twice as much.
 
-**Where the documentation is not followed.** It says that only a string filter removes a line with an error, that `and` and `or` apply from left to right, and that `.` in a label matcher excludes a line break. The earlier behavior and its tests stay, because Loki is believed to differ from these sentences. Only a run of Loki can decide. Quantiles stay estimates, and long integers [stay exact](../bugs/logql-long-integers.md).
+**Where the documentation is not followed.** It says that only a string filter removes a line with an error, that `and` and `or` apply from left to right, and that `.` in a label matcher excludes a line break. [A later run of Loki](../bugs/logql-differs-from-a-run-of-loki.md) contradicts the first two sentences, as was believed, and confirms the third. [Quantiles](logql-exact-quantiles.md) became exact for small ranges, and long integers [stay exact](../bugs/logql-long-integers.md).

@@ -81,6 +81,12 @@ var lokiDifferences = []lokiDifference{
 		query: `%[1]s | seats > 4 | __error__="LabelFilterErr"`, expected: []string{`first`}},
 	{name: "MetricOverComparisonErrors", lines: []string{`first`, `second`}, attributes: object{"seats": "many"},
 		query: `sum(count_over_time(%[1]s | seats > 4 [1m]))`, expected: []string{queryError}},
+	{name: "DotAgainstLineBreak", lines: []string{`{"err": "late\npickup"}`, `{"err": "late pickup"}`},
+		query: `%[1]s | json | err=~"late.+"`, expected: []string{`{"err": "late pickup"}`}},
+	{name: "ComparisonWithEmptyString", lines: []string{`{"seats": ""}`, `{"seats": 2}`, `{}`},
+		query: `%[1]s | json | seats > 4`, expected: []string{`{"seats": ""}`}},
+	{name: "ExactQuantile", lines: []string{`ms=1000`, `ms=1010`, `ms=2000`},
+		query: `quantile_over_time(0.5, %[1]s | logfmt | unwrap ms [1m])`, expected: []string{"1010"}},
 	// The query names the label that the API returns for the attribute.
 	{name: "LabelWithLeadingDigit", lines: []string{`first`, `second`}, attributes: object{"5g.band": "n78"},
 		query: `%[1]s | %[2]s="n78"`, expected: []string{`first`}},

@@ -148,6 +148,24 @@ func TestPipelineErrors(t *testing.T) {
 	}
 }
 
+// The expected results are those of Loki 3.5.8.
+func TestUndocumentedResultsOfLoki(t *testing.T) {
+	view := openEmptyView(t)
+	for name, test := range map[string]pipelineCase{
+		"PatternAfterAPrefix": {source: `{} |> "a <_>"`, lines: `b a c`, expected: `b a c {}`},
+		"TruncatedField":      {source: `{} | json a`, lines: `{"a":"tr`, expected: `{"a":"tr {__error__=JSONParserErr}`},
+		"EmptyCapture":        {source: `{} | pattern "n=<n>," | n > 1`, lines: `n=,`, expected: `n=, {__error__=LabelFilterErr}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var violation error
+			if results, _ := evaluateCase(t, view, test); strings.Join(results, ";") != test.expected {
+				violation = fmt.Errorf("%s on %q = %q, expected %q", test.source, test.lines, results, test.expected)
+			}
+			require.ExpectFailure(t, "LogQL differs from Loki where its documentation is silent", violation)
+		})
+	}
+}
+
 func TestCanceledOperatorsAreNoInvalidQuery(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

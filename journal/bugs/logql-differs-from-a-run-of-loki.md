@@ -1,0 +1,33 @@
+# LogQL differed from a run of Loki, and the probes missed three kinds of line
+
+**Found by** an independent tester (a model). `logcli --stdin` of Loki 3.5.8, from conda-forge, runs Loki's own log pipelines, but no selector and no metric query. About 700 pipelines were compared with a cluster. No code of Loki was read or copied.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `\| err=~"late.+"` matched a value with a line break | Every expression had the flag `s` | Only searches for literals have it, such as `.*late.*`. Selectors keep it, as in PromQL; they could not be compared |
+| `\| json \| n > 4` omitted `{"n":""}`, and `\| json n \| n > 4` a line without `n`. Loki returns them with `LabelFilterErr`, which fails a metric query | An empty label was an absent one | A comparison also reads whether a stage has set the label |
+| Over replicas of 0.4.0, `{"a":"x",}` had an error, `unwrap n \| __error__=""` skipped `1_000`, and `json a` found nothing in `{"a":{"b":1}}, tail` | No probe selected those lines | The probes do, so the query is a 409 |
+
+The last row comes from 11,892 queries for one line each, through an upgraded coordinator and on a finalized cluster. There, a `json` range over a line whose defect follows all needed fields stays a 400 until the finalization.
+
+Loki agreed on the precedence of `and`, `or`, the comma and the space, and on numeric filters over lines with an error.
+
+**Tests.** New cases of `TestPipelineErrors` and `TestCompatibleAPIs/LokiDifferences`. Two cases of the first expected `logfmt n | n > 4` to omit a line without `n`. One now expects the error, and the other uses `logfmt` without a list.
+
+**Cost.** A comparison after `json` parses a line again if it lacks the label and contains `""`. In a mixed cluster, such a comparison and a query that reads the errors of `json` each scan once more.
+
+## What still differs
+
+Where Loki 3.5.8 contradicts its documentation, the documentation decides:
+
+- It keeps the last of two equal fields, also of two parsers. The documentation keeps the first.
+- `a=~"x.*"` matches `qx`, although a matcher is anchored, and `|= "" or "x"` does not match every line.
+- `line_format "{{.__error__}}"` is empty.
+
+Where the documentation is silent, these stay open, and no fix was built. Each needs a new function with its probe, and it is unknown whether later releases of Loki keep them. `TestUndocumentedResultsOfLoki` has one case of each row.
+
+| Construct | Loki 3.5.8 | Tombline |
+|---|---|---|
+| `\|>` | The first literal can be anywhere, and only the first occurrence of each literal counts | The pattern matches the whole line |
+| Malformed or unusual JSON | `json` accepts `05`, skips a value with a bad escape, takes a field `__error__`, and turns U+FFFD into a space. With a list, it reports leading white space and a malformed listed value | It reports the first two, skips the third and keeps the fourth. With a list, it reports neither |
+| An empty capture of `pattern` or `regexp` | A comparison fails on it. A rename of any empty label empties its target | It is absent |
