@@ -34,6 +34,8 @@ exporters:
       Authorization: Bearer ${env:TOMBLINE_TOKEN}
       # The Collector discards a batch on a 401 or 403. With this header a node returns 503 instead.
       Tombline-Retry-Denied: "true"
+      # It also discards a batch on a 413. With this header a node stores such a batch in parts instead.
+      Tombline-Split-Oversized: "true"
     tls:
       ca_file: ${env:TOMBLINE_CA_FILE:-/etc/otelcol/tombline-ca.pem}
     compression: zstd
@@ -44,10 +46,10 @@ exporters:
       max_elapsed_time: 0 # The default discards a batch after five minutes.
       max_interval: 30s
     sending_queue:
-      # This splits large requests, which a node would refuse and the Collector then discard. Keep min_size at 0:
-      # Tombline recognizes a retry by its bytes, and merged requests can be grouped differently after a crash.
-      # A part has no ID either, so max_size is well above the 8,192 records at which an agent sends a batch.
-      batch: {sizer: items, min_size: 0, max_size: 32768}
+      # max_size is the body limit of a node, which only millions of empty records reach. Change neither size, and add no
+      # batch processor. Tombline recognizes a retry by its bytes: merged requests can be grouped differently
+      # after a crash, and equal parts of one request would be stored once.
+      batch: {sizer: bytes, min_size: 0, max_size: 67108864}
       storage: file_storage
       sizer: bytes
       # For each signal, at most GATEWAY_QUEUE_BYTES. Its default of 32 GiB is six hours

@@ -10,6 +10,6 @@
 
 **Rejected.** Refusing large requests at the receiver: its only limit is in bytes, and a record can have 2, so it would have to be 500 KB. Splitting by bytes: the Collector drops a record that exceeds the size of a part. A 503 for every refused token: an SDK with a wrong token would no longer report a permanent error. A 503 for a 413: ten such batches would block a signal for ever.
 
-**What remains.** A part of 8,192 records can still exceed a limit: over 512 subjects in each record, a resource above 1 MiB, or a scope above 8 KiB with a metric for each point. The Collector splits by one measure only (`TestGatewaySplitsARequestWithALargeResource`, an expected failure). [Other files that fill the disk](gateway-fills-its-disk.md) still lose batches.
+**What remains.** A part of 8,192 records can still exceed a limit: over 512 subjects in each record, a resource above 1 MiB, or a scope above 8 KiB with a metric for each point. The Collector splits by one measure only (`TestGatewaySplitsARequestWithALargeResource`). [The node now splits](../decisions/split-at-the-node.md). [Other files that fill the disk](gateway-fills-its-disk.md) still lose batches.
 
 **Cost.** A request above 8,192 records is no longer stored atomically. One that was in flight during the change of the configuration, and that a node had already stored, is stored again.

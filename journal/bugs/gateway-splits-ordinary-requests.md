@@ -1,4 +1,4 @@
-# The gateway's split lost and duplicated logs (narrowed, still open)
+# The gateway's split lost and duplicated logs
 
 **Found by** an independent tester (a model), with a real Collector. The configuration of 0.4.0 stored both requests exactly.
 
@@ -16,8 +16,8 @@
 | Split at 250,000, the limit of a node | No request that 0.4.0 delivered is split, but a part then exceeds another limit at 17 subjects in each record or a resource of 34 KB |
 | **Split at 32,768** | Chosen. An agent's batches stay whole, and a part has room for 128 subjects in each record and a resource of 256 KiB |
 
-**What remains.** Both cases, in a request above 32,768 records.
+**What remained.** Both cases, in a request above 32,768 records, until [the node did the split](../decisions/split-at-the-node.md).
 
 **Cost.** The other limits of a part are reached at a quarter of the size for each record.
 
-**Tests.** `TestGatewayDoesNotSplitTheBatchesOfAnAgent`, and the expected failure `TestGatewaySendsDistinctPartsOfARequest`.
+**Tests.** `TestGatewaySendsDistinctPartsOfARequest`.

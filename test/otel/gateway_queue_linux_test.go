@@ -22,7 +22,6 @@ import (
 	"go.etcd.io/bbolt"
 	"go.opentelemetry.io/collector/pdata/plog"
 
-	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -241,71 +240,4 @@ func TestGatewayKeepsItsQueueAcrossAnInterruptedStart(t *testing.T) {
 	if !slices.Equal(slices.Sorted(slices.Values(delivered)), slices.Sorted(slices.Values(expected))) {
 		t.Errorf("the delivered batches are %q, expected each of %q once", delivered, expected)
 	}
-}
-
-// The Collector splits by the number of records alone, and discards a part for which a node returns 413.
-func TestGatewaySplitsARequestWithALargeResource(t *testing.T) {
-	t.Setenv("GATEWAY_QUEUE_DIRECTORY", t.TempDir())
-	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(1<<20))
-	t.Setenv("GATEWAY_ALLOW_SHARED_VOLUME", "true")
-	const recordCount, resourceBytes = 8192, 2 << 20
-	partSizes := make(chan int, recordCount)
-	address, configURIs := configureOfflineGateway(t, func(_ http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		if logs, err := (&plog.ProtoUnmarshaler{}).UnmarshalLogs(body); err == nil {
-			partSizes <- logs.LogRecordCount()
-		}
-	})
-	require.NoError(t, reserveQueueSpace(t))
-	runCollector(t, configURIs...)
-	request := fmt.Sprintf(`{"resourceLogs": [{"resource": {"attributes": [{"key": "k", "value": {"stringValue": %q}}]}, "scopeLogs": [{"logRecords": [%s{}]}]}]}`,
-		strings.Repeat("x", resourceBytes), strings.Repeat("{},", recordCount-1))
-	var violation error
-	if postJSON(t, "http://"+address+"/v1/logs", request) {
-		if inheritedBytes := <-partSizes * resourceBytes; inheritedBytes > otlp.MaxInheritedBytes {
-			violation = fmt.Errorf("the records of a part inherit %d bytes, expected at most %d", inheritedBytes, otlp.MaxInheritedBytes)
-		}
-	}
-	require.ExpectFailure(t, "a gateway discards a part above the limits of a node", violation)
-}
-
-// sendEqualLogs gives a gateway one request with recordCount equal logs, and returns the payloads that it sends.
-func sendEqualLogs(t *testing.T, recordCount int) (payloads []string) {
-	t.Setenv("GATEWAY_QUEUE_DIRECTORY", t.TempDir())
-	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(1<<20))
-	t.Setenv("GATEWAY_ALLOW_SHARED_VOLUME", "true")
-	bodies := make(chan []byte, recordCount)
-	address, configURIs := configureOfflineGateway(t, func(_ http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		bodies <- body
-	})
-	require.NoError(t, reserveQueueSpace(t))
-	runCollector(t, configURIs...)
-	records := strings.Join(slices.Repeat([]string{`{"timeUnixNano": "1"}`}, recordCount), ",")
-	if !postJSON(t, "http://"+address+"/v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [`+records+`]}]}]}`) {
-		t.Fatal("the gateway refuses the request")
-	}
-	for recordCount > 0 {
-		body := <-bodies
-		logs, err := (&plog.ProtoUnmarshaler{}).UnmarshalLogs(body)
-		require.NoError(t, err)
-		payloads, recordCount = append(payloads, string(body)), recordCount-logs.LogRecordCount()
-	}
-	return payloads
-}
-
-// The batch processor of an agent sends once it has at least 8,192 records, so its requests can have almost twice as many.
-func TestGatewayDoesNotSplitTheBatchesOfAnAgent(t *testing.T) {
-	if payloads := sendEqualLogs(t, 2*8192); len(payloads) != 1 {
-		t.Errorf("the gateway sends %d parts, expected 1", len(payloads))
-	}
-}
-
-// A part has no ingest ID, so a node takes an equal one for a retry.
-func TestGatewaySendsDistinctPartsOfARequest(t *testing.T) {
-	var violation error
-	if payloads := sendEqualLogs(t, 2*32768); len(payloads) > 1 && payloads[0] == payloads[1] {
-		violation = errors.New("the first two parts have the same payload")
-	}
-	require.ExpectFailure(t, "a node identifies the parts of a gateway's request by their payloads", violation)
 }

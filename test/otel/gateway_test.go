@@ -112,12 +112,7 @@ func postLogs(t *testing.T, address string, recordCount int) {
 	}
 	body, err := (&plog.ProtoMarshaler{}).MarshalLogs(logs)
 	require.NoError(t, err)
-	response, err := http.Post("http://"+address+"/v1/logs", "application/x-protobuf", bytes.NewReader(body))
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	if response.StatusCode != http.StatusOK {
-		t.Fatalf("the gateway returned %s", response.Status)
-	}
+	postProtobuf(t, "http://"+address+"/v1/logs", body)
 }
 
 func TestGatewaySplitsARequestAboveTheRecordLimit(t *testing.T) {

@@ -62,4 +62,6 @@ func (r *reservation) shrink(byteCount int) {
 	r.neededBytes -= int64(byteCount)
 }
 
-func (r *reservation) release() { r.shrink(int(r.neededBytes)) }
+func (r *reservation) shrinkTo(neededBytes int64) { r.shrink(int(r.neededBytes - neededBytes)) }
+
+func (r *reservation) release() { r.shrinkTo(0) }

@@ -11,8 +11,11 @@ import (
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 )
 
-// ingestIDDomain differs from every record.Signal, the domains of payloads.
-const ingestIDDomain = 0
+// ingestIDDomain and partIDDomain differ from every record.Signal, the domains of payloads.
+const (
+	ingestIDDomain = 0
+	partIDDomain   = 255
+)
 
 // digester computes the keyed digests of idempotency records. They are a stored
 // format: see docs/internals/format/ingest-digest.md and journal/decisions/payload-digest.md.

@@ -20,6 +20,8 @@ const (
 	ingestIDHeader      = "Idempotency-Key"
 	// retryDeniedHeader is "true" in the requests of a sender that has a durable queue, but discards a batch on a 401 or 403.
 	retryDeniedHeader = "Tombline-Retry-Denied"
+	// splitHeader is "true" in the requests of such a sender that would discard a batch on a 413.
+	splitHeader = "Tombline-Split-Oversized"
 )
 
 func getHTTPPath(signal record.Signal) string { return "/v1/" + signal.String() }
@@ -77,6 +79,7 @@ func (s *Service) receiveHTTP(source *requestBody, caller string, signal record.
 		return nil, err
 	}
 	request := submission{caller: caller, signal: signal, isJSON: mediaType == jsonContentType, ingestID: r.Header.Get(ingestIDHeader)}
+	request.isSplittable = !request.isJSON && request.ingestID == "" && r.Header.Get(splitHeader) == "true"
 	return s.receive(source, r.ContentLength, encoding, request)
 }
 

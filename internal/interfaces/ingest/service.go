@@ -126,6 +126,9 @@ type submission struct {
 	isJSON bool
 	// ingestID is empty if the sender gave none.
 	ingestID string
+	// isSplittable lets a request beyond the limits be stored in parts. partID, unless nil, is the ID of such a part.
+	isSplittable bool
+	partID       *protocol.Digest
 	// body is decompressed.
 	body []byte
 	// gzip, unless nil, is protocol.AppendRequest.Gzip.
@@ -152,19 +155,27 @@ func (s *Service) receive(source *requestBody, declaredBytes int64, encoding com
 		charge.Refund()
 	}
 	response.RecordPhase(s.phases, "receive", 0, sentAt)
-	if err != nil || response == nil || response.PendingMarkers == "" {
-		return response, err
+	if err == nil {
+		err = s.settlePendingMarkers(source.request.Context(), response, sentAt)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// settlePendingMarkers waits for the pending markers of response, which may be nil, to a batch that was sent after sentAt.
+func (s *Service) settlePendingMarkers(ctx context.Context, response *protocol.AppendResponse, sentAt time.Time) error {
+	if response == nil || response.PendingMarkers == "" {
+		return nil
 	}
 	defer response.RecordPhase(s.phases, "late_links", 0, s.phases.StartSpan())
 	memory := &reservation{budget: &s.budget}
 	defer memory.release()
 	if err := memory.grow(requestOverheadBytes + parseExpansionFactor*len(response.PendingMarkers)); err != nil {
-		return nil, err
+		return err
 	}
-	if err := s.config.CommitLinkTombstones(source.request.Context(), response.Partition, response.PendingMarkers, response.WitnessedSequence, sentAt); err != nil {
-		return nil, err
-	}
-	return response, nil
+	return s.config.CommitLinkTombstones(ctx, response.Partition, response.PendingMarkers, response.WitnessedSequence, sentAt)
 }
 
 // estimateBodyBytes returns the likely decompressed size of a body of wireBytes, which is -1 if it is unknown.
@@ -210,27 +221,36 @@ func (s *Service) receiveBatch(source *requestBody, declaredBytes int64, encodin
 		return nil, err
 	}
 	if bodyBytes > 0 && bodyBytes <= s.config.MaxBodyBytes {
-		if response, err := s.submitGzip(ctx, memory, request, body.getBytes(), bodyBytes); !status.Is(err, protocol.ErrNeedsBody.Code) {
+		reservedBytes := memory.neededBytes
+		if response, err := s.submitGzip(ctx, memory, request, body.getBytes(), bodyBytes); !status.Is(err, protocol.ErrNeedsBody.Code) && !request.needsSplit(err) {
 			return response, err
 		}
+		memory.shrinkTo(reservedBytes)
 	}
 	if err := s.decompressBody(body, encoding); err != nil {
 		return nil, err
 	}
 	request.body, bodyBytes = body.getBytes(), len(body.getBytes())
-	return s.submit(ctx, memory, request)
+	reservedBytes := memory.neededBytes
+	if response, err = s.submit(ctx, memory, request); !request.needsSplit(err) {
+		return response, err
+	}
+	memory.shrinkTo(reservedBytes)
+	s.admission.finish(permit, bodyBytes, false)
+	return s.submitInParts(ctx, memory, request, err)
 }
 
 // submit stores the records of request. The response is nil for an empty
 // request without an ingest ID.
 func (s *Service) submit(ctx context.Context, memory *reservation, request submission) (*protocol.AppendResponse, error) {
-	if len(request.body) == 0 && request.ingestID == "" {
+	isIDDerived := request.ingestID == "" && request.partID == nil
+	if len(request.body) == 0 && isIDDerived {
 		return nil, nil
 	}
 	forwarded := &protocol.AppendRequest{
 		Signal:        request.signal,
 		CallerHash:    request.hashCaller(),
-		IDIsDerived:   request.ingestID == "",
+		IDIsDerived:   isIDDerived,
 		PayloadDigest: s.digester.digestPayload(request.signal, request.body),
 		Body:          request.body,
 		Gzip:          request.gzip,
@@ -238,7 +258,9 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		SendsRejectedRows: subject.TraceMatcherGate.IsOpen(s.config.View.Map().ClusterVersion),
 	}
 	forwarded.ID = forwarded.PayloadDigest
-	if !forwarded.IDIsDerived {
+	if request.partID != nil {
+		forwarded.ID = *request.partID
+	} else if !isIDDerived {
 		forwarded.ID = s.digester.digestIngestID(request.ingestID)
 	}
 	response, err := s.convertAndAppend(ctx, memory, request, forwarded)
@@ -353,7 +375,9 @@ func convertAppendError(err error, isIDDerived bool) error {
 	switch converted := status.FromError(err); {
 	case isDefectOfPayload(converted) || converted.Code == protocol.ErrNeedsBody.Code:
 		return converted
-	case converted.Code == status.Conflict && !isIDDerived:
+	case converted.Code == status.Conflict && isIDDerived:
+		return errPayloadIDConflict
+	case converted.Code == status.Conflict:
 		return status.Errorf(status.Conflict, "this Idempotency-Key was already used for another payload, so nothing was stored. "+
 			"Each batch needs its own key: if the key is in the static header configuration of an exporter, remove it there; "+
 			"without a key, retries are recognized by their payload")

@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/torvik/tombline/internal/base/status"
+	"github.com/torvik/tombline/internal/records/otlp"
+	"github.com/torvik/tombline/internal/roles/partition/protocol"
+)
+
+// A gateway has acknowledged its request, and would discard it on a 413. So the node halves such a request until
+// each part is within the limits. The ID of a part follows from the payload of the request and from its range of
+// records, so equal parts are distinct batches and a retry stores none twice.
+//
+// The limit on subjects depends on the rules, so a retry could find that a range fits after its halves were stored.
+// Therefore an empty batch takes the ID of a range before its halves are sent, and makes any other use of it a conflict.
+
+// errPayloadIDConflict is the conflict of an ID that the client has not chosen.
+var errPayloadIDConflict = status.Errorf(status.Unavailable, "the batch was split for a gateway: send it through one, or send smaller batches")
+
+// needsSplit reports whether err, the result of submitting r, requires its halves instead.
+func (r submission) needsSplit(err error) bool {
+	return r.isSplittable && (status.Is(err, status.TooLarge) || errors.Is(err, errPayloadIDConflict))
+}
+
+// requestSplitter stores one request in parts.
+type requestSplitter struct {
+	service *Service
+	memory  *reservation
+	request submission
+	digest  protocol.Digest
+	// total sums the counts of the stored parts, and has the position of the last.
+	total protocol.AppendResponse
+	// refusal is the error of the first record that exceeds a limit by itself.
+	refusal error
+}
+
+// submitInParts stores the records of request, which has failed with cause and has left the admission window.
+// After an error too, the response, unless nil, counts the stored parts.
+func (s *Service) submitInParts(ctx context.Context, memory *reservation, request submission, cause error) (*protocol.AppendResponse, error) {
+	// One part at a time is in memory.
+	if err := memory.grow(len(request.body)); err != nil {
+		return nil, err
+	}
+	splitter := &requestSplitter{service: s, memory: memory, request: request, digest: s.digester.digestPayload(request.signal, request.body)}
+	splitter.total.Replayed = true
+	err := splitter.splitRange(ctx, splitter.digest, 0, otlp.CountRecords(request.signal, request.body), cause)
+	return &splitter.total, cmp.Or(err, splitter.refusal)
+}
+
+// splitRange stores the halves of the records from start to before end, whose batch has id and has failed with cause.
+func (r *requestSplitter) splitRange(ctx context.Context, id protocol.Digest, start, end int, cause error) error {
+	if end-start < 2 {
+		r.refusal = cmp.Or(r.refusal, cause)
+		return nil
+	}
+	if _, err := r.submitPart(ctx, id, nil); err != nil {
+		return err
+	}
+	middle := (start + end) / 2
+	if err := r.storeRange(ctx, start, middle); err != nil {
+		return err
+	}
+	return r.storeRange(ctx, middle, end)
+}
+
+func (r *requestSplitter) storeRange(ctx context.Context, start, end int) error {
+	name := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(r.digest[:], uint32(start)), uint32(end))
+	id := r.service.digester.digest(partIDDomain, name)
+	body, err := otlp.SliceRecords(r.request.signal, r.request.body, start, end)
+	if err != nil {
+		return err
+	}
+	response, err := r.submitPart(ctx, id, body)
+	if r.request.needsSplit(err) {
+		return r.splitRange(ctx, id, start, end, err)
+	} else if err != nil {
+		return err
+	}
+	total := &r.total
+	total.Partition, total.Offset, total.Replayed = response.Partition, response.Offset, total.Replayed && response.Replayed
+	total.RecordCount += response.RecordCount
+	total.StoredCount += response.StoredCount
+	total.ErasedCount += response.ErasedCount
+	total.DroppedCount += response.DroppedCount
+	total.MalformedCount += response.MalformedCount
+	total.MalformedCause = cmp.Or(total.MalformedCause, response.MalformedCause)
+	return nil
+}
+
+// submitPart stores body under id. Each part waits for the admission window, so a long request delays no other sender.
+func (r *requestSplitter) submitPart(ctx context.Context, id protocol.Digest, body []byte) (*protocol.AppendResponse, error) {
+	s, sentAt := r.service, time.Now()
+	permit, err := s.admission.enqueue(r.request.caller, 0)
+	if err != nil {
+		return nil, err
+	}
+	var response *protocol.AppendResponse
+	reservedBytes := r.memory.neededBytes
+	if err = s.admission.waitForWindow(ctx, permit, 0, len(body)); err == nil {
+		response, err = s.submit(ctx, r.memory, submission{caller: r.request.caller, signal: r.request.signal, partID: &id, body: body, permit: permit})
+	}
+	s.admission.finish(permit, len(body), response != nil && !response.Replayed)
+	r.memory.shrinkTo(reservedBytes)
+	if status.Is(err, status.Conflict) {
+		return nil, errPayloadIDConflict
+	} else if err != nil {
+		return nil, err
+	}
+	return response, s.settlePendingMarkers(ctx, response, sentAt)
+}
