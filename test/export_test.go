@@ -113,6 +113,30 @@ func TestExportUnderErasures(t *testing.T) {
 	t.Logf("revision %d has %d rows; %d withdrawn parts answer 410", export.Revision, export.RowCount, len(listedURLs))
 }
 
+func TestExportContinuesAfterRestartsOfAllNodesInTurn(t *testing.T) {
+	harness.SkipUnlessSlow(t)
+	cluster := harness.StartCluster(t, harness.Options{})
+	sent, ridersBySpan := sendSpans(t, cluster, 5000)
+	exportID := createExport(t, cluster.Nodes[0], client.ExportRequest{Selection: client.Selection{Signal: "traces"}, RowsPerPart: 500, RowsPerSecond: len(sent) / 15})
+	startTraffic(t, cluster.Nodes, workload.New(workload.Config{Seed: 2, Mix: workload.Mix{Spans: 1}}), trafficOptions{firstStream: 1000, batchCount: 5}).waitUntilSent()
+	cluster.Nodes[0].Kill()
+	erasedID := sent[slices.IndexFunc(sent, func(span exportedSpan) bool { return span.riderID != 0 })].riderID
+	erasure := harness.Retry(t, func(ctx context.Context) (*client.Erasure, error) {
+		return cluster.Nodes[2].Client.FileErasure(ctx, client.ErasureRequest{Subjects: []client.Subject{{Key: workload.RiderKey, Value: formatRiderID(erasedID)}}, IdempotencyKey: "restart"})
+	})
+	cluster.Nodes[0].Start()
+	waitUntilErased(t, cluster.Nodes[2], erasure.ID)
+	for _, index := range []int{1, 2, 0} {
+		time.Sleep(3 * time.Second) // The holder sends the definition every 2 s.
+		cluster.Nodes[index].Stop()
+		cluster.Nodes[index].Restart()
+	}
+	directory := t.TempDir()
+	export := downloadExport(t, cluster.Nodes[1], exportID, directory, nil)
+	expectExportedSpans(t, directory, export, slices.DeleteFunc(sent, func(span exportedSpan) bool { return *ridersBySpan[span] == erasedID }))
+	expectNoBytes(t, cluster, formatRiderID(erasedID))
+}
+
 // sendSpans sends spanCount spans and returns them sorted, with the one rider whom the trace of each names, or 0.
 func sendSpans(t *testing.T, cluster *harness.Cluster, spanCount int) (sent []exportedSpan, ridersBySpan map[exportedSpan]*uint64) {
 	t.Helper()

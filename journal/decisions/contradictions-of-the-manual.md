@@ -6,7 +6,7 @@ An independent tester (a model) listed twelve pairs of pages that promised diffe
 |---|---|---|
 | Linked arrivals are dropped for 12 hours after the completion | After the search | A bug, [fixed](../bugs/links-expired-at-a-late-completion.md). |
 | An export keeps every unerased record | It withdrew rows with affixed IDs | A bug, [fixed](../bugs/export-withdraws-an-affixed-id.md). |
-| The exports of a stopped node are only unavailable meanwhile | A running one fails | Open. |
+| The exports of a stopped node are only unavailable meanwhile | A running one fails | [It restarts](../bugs/export-fails-with-its-holder.md) with the same records. |
 | An erasure takes about a minute | Minutes behind a burst or a very large erasure | The bound cannot hold for work of any size: 4.5 million traces are 4.5 million link tombstones on every node. The runbook names both cases, which stay known issues. |
 | Records that name only someone else stay | A mention goes with the trace | Impossible beside the erasure of linked records. `trip for user: {"id":7}` is another rider in one history, and the erased rider's trip, with the address, in [another with the same bytes](limits-of-matching.md). An identity always keeps its record. |
 | With three copies, two lost disks lose nothing | The newest seconds of a log are lost | Impossible while a 200 means two disks: those two can be the lost ones. Waiting for all three logs would stop ingest whenever one is down. |

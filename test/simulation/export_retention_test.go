@@ -220,7 +220,35 @@ func followExportsThroughRetention(i simulator.Injector) {
 	m.checkRevision(slowID, false, append(excuses, "link_horizon", "expired")...)
 }
 
+// restartRunningExport stops the holder of a slow export twice. Meanwhile riders are erased, and matching records arrive.
+func restartRunningExport(i simulator.Injector) {
+	m := &exportModel{Injector: i, holder: i.ListMachines()[0]}
+	deleteExports(i, m.holder.NewClient())
+	deliverLogs(i, m.listRows())
+	m.sendNamingRecords(0)
+	i.Sleep(5 * time.Second)
+	m.sendNamingRecords(1)
+	id := m.createExport(2)
+	for restartIndex := range 2 {
+		i.Sleep(simulator.DrawDuration(i.Random, 0, 8*time.Second))
+		m.sendNamingRecords(2 + restartIndex)
+		start := m.holder.HoldDown(simulator.StopKill)
+		deliverLogsTo(i, i.ListMachines()[1], "", []record.Row{{Signal: record.Logs, TraceID: [16]byte{8, byte(restartIndex)}, Time: uint64(linkedRecordTime.UnixNano())}})
+		erasure := simulator.RuleChange{Injector: i}.FileErasure(makeModelSubject(m.erasedRiderCount))
+		i.Sleep(simulator.DrawDuration(i.Random, 0, 5*time.Second))
+		start()
+		waitForReceipt(i, erasure)
+		m.erasedRiderCount++
+	}
+	m.checkRevision(id, true)
+	for range namingStageCount {
+		m.eraseNextRider(id)
+		m.checkRevision(id, true)
+	}
+}
+
 func init() {
+	scenarios["export-across-restarts-of-its-holder"] = simulator.Scenario{Run: func(i simulator.Injector) { i.Sleep(5 * time.Second) }, Finish: restartRunningExport}
 	for name, regroupInterval := range map[string]time.Duration{"exports-beside-retention": time.Second, "exports-beside-retention-without-rounds": 0} {
 		scenarios[name] = simulator.Scenario{
 			Configure: func(c *config.Config) {

@@ -62,7 +62,7 @@ func (n *node) openControl(directoryName string) (*controllerRole, error) {
 	})
 	n.controllerService.Store(role.registry)
 	role.ledger = erasure.NewService(n.env, group, n.transport, role.registry, n.newLinkConfig(role.registry))
-	export.RegisterCatalog(n.env, group)
+	export.RegisterCatalog(n.env, group, n.transport)
 	audit.RegisterService(group)
 	token.RegisterService(group)
 	riderservice.RegisterService(group)

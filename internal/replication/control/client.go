@@ -44,6 +44,9 @@ func NewClient(t *transport.Transport, listControllers func() []transport.Target
 	return &Client{transport: t, listControllers: listControllers, countNodes: countNodes}
 }
 
+// ListControllers returns the controllers that this node knows.
+func (c *Client) ListControllers() []transport.Target { return c.listControllers() }
+
 // GetSharedInterval returns the time between two calls of one node at which all
 // nodes together make callsPerSecond calls.
 func (c *Client) GetSharedInterval(callsPerSecond int) time.Duration {

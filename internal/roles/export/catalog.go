@@ -47,6 +47,17 @@ type entry struct {
 	IsDestroyed bool `json:"is_destroyed,omitempty"`
 	// WithdrawnRevisionCount is the highest that the holder has reported.
 	WithdrawnRevisionCount int `json:"withdrawn_revision_count,omitempty"`
+	// RestartCount is how often the holder has begun the export again.
+	RestartCount int `json:"restart_count,omitzero" gate:"the restart of an export"`
+}
+
+// includeRegroupedLinks makes e need all link rows if rows are regrouped: the owners of those are not looked up.
+func (e *entry) includeRegroupedLinks(reader control.Reader) error {
+	header, err := catalog.ReadLayoutHeader(reader)
+	if err == nil && header.LastWindow > max(header.RowsExpiredThrough, header.ExpiredThrough) {
+		e.OldestLinkArrival = 0
+	}
+	return err
 }
 
 // hasFiles reports whether the holder should have the files of e.
@@ -95,12 +106,16 @@ var (
 )
 
 // RegisterCatalog makes a controller serve the catalog. Call it before group.Start.
-func RegisterCatalog(env platform.Env, group *control.Group) {
+func RegisterCatalog(env platform.Env, group *control.Group, endpoint *transport.Transport) {
+	definitions := registerDefinitions(group, endpoint)
 	registerDownloadedParts(group)
 	registerDownloadNumbers(group)
 	registerLinkUsers(group)
 	control.HandleCommand(group, createEntryMethod, applyCreate)
-	transition := control.HandleCommand(group, transitionMethod, applyTransition)
+	transition := control.HandleCommand(group, transitionMethod, func(tx *control.Tx, command *transitionCommand) (*entry, error) {
+		tx.AfterCommit(func() { definitions.remove(command.ID) })
+		return applyTransition(tx, command)
+	})
 	// An expiry is committed, so that a clock which goes back revives nothing.
 	expireIfDue := func(ctx context.Context, stored *entry) (*entry, error) {
 		if stored.State == client.ExportExpired || env.Now().Before(stored.ExpiresAt) {
@@ -159,9 +174,8 @@ func applyCreate(tx *control.Tx, command *createCommand) (*entry, error) {
 	}
 	created := command.Entry
 	created.LinkPin = catalog.NewLinkPin(header)
-	// The owners of regrouped rows are not looked up, so those need the older link rows too.
-	if header.LastWindow > max(header.RowsExpiredThrough, header.ExpiredThrough) {
-		created.OldestLinkArrival = 0
+	if err := created.includeRegroupedLinks(tx); err != nil {
+		return nil, err
 	}
 	created.State, created.CreatedAt = client.ExportRunning, tx.Time().UTC()
 	created.ExpiresAt = created.CreatedAt.Add(Lifetime)

@@ -26,6 +26,7 @@ import (
 	"github.com/torvik/tombline/internal/interfaces/exportapi"
 	"github.com/torvik/tombline/internal/interfaces/reader"
 	"github.com/torvik/tombline/internal/loadtools/workload"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/subject"
@@ -161,6 +162,7 @@ func (c *testCluster) ResolveOwners(context.Context, *tombstone.View, []discover
 
 func (c *testCluster) newEndpoint(env platform.Env, id cluster.NodeID) (*transport.Transport, *control.Client) {
 	endpoint := peertest.OpenTransport(c.t, env, id)
+	endpoint.RaiseClusterVersion(version.Supported.Max)
 	return endpoint, control.NewClient(endpoint, func() []transport.Target { return []transport.Target{transport.To(proxyID)} }, func() int { return 1 })
 }
 
@@ -176,7 +178,7 @@ func newTestCluster(t testing.TB, rows []record.Row) *testCluster {
 	group, err := control.Open(env, host, endpoint, "/control")
 	require.NoError(t, err)
 	c.state = group
-	export.RegisterCatalog(env, group)
+	export.RegisterCatalog(env, group, endpoint)
 	audit.RegisterService(group)
 	require.NoError(t, group.Start([]cluster.NodeID{proxyID}))
 

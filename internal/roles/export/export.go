@@ -11,8 +11,8 @@
 //   - Rows are filtered against the newest view while the lock of their part is
 //     held, and a sweep takes each such lock. So no row that is stamped below
 //     the watermark reaches the disk (I7).
-//   - Filters stay in the memory of the holder, which writes neither them nor a
-//     subject digest (I10).
+//   - Filters stay in the memory of the holder and the controllers. The holder
+//     writes neither them nor a subject digest (I10).
 //   - The ledger has the subjects and traces of a part before its first byte is served.
 //
 // docs/internals/format/export.md describes the files.

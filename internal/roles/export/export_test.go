@@ -282,7 +282,8 @@ func TestHolderRestart(t *testing.T) {
 	// No data point names a rider, so the erasure does not replace the damaged part.
 	damaged := c.waitForState(c.createExport("metrics", "", 0), client.ExportReady)
 	c.pauseScan = make(chan struct{})
-	runningID, abandonedID := c.createExport("traces", "", 100), c.createExport("traces", "", 100)
+	runningOffset := uint64(c.flushCount.Load() + 1)
+	runningID, abandonedID := c.createExport("traces", client.FormatOTLPJSON, 100), c.createExport("traces", "", 100)
 	disk := c.crashHolder()
 	sequence := c.fileErasure(c.listRiders()[0])
 
@@ -294,9 +295,16 @@ func TestHolderRestart(t *testing.T) {
 	}
 	c.isHolderDown.Store(false)
 	require.NoError(t, platform.WriteFileAtomically(disk, disk.PathJoin(exportsDirectory, damaged.ID, filepath.Base(damaged.Parts[0].URL)+".parquet"), []byte("damaged")))
+	_, err := c.client.DeleteExport(context.Background(), abandonedID)
+	require.NoError(t, err)
+	close(c.pauseScan)
 	c.startHolder(disk)
-	c.waitForState(runningID, client.ExportFailed)
-	c.waitForState(abandonedID, client.ExportFailed)
+	c.checkDownload(runningID, t.TempDir())
+	if offset := c.scanOffset.Load(); offset != runningOffset {
+		t.Errorf("the restarted export reads through offset %d, expected %d", offset, runningOffset)
+	}
+	_, err = c.client.DeleteExport(context.Background(), runningID)
+	require.NoError(t, err)
 	c.waitForState(damaged.ID, client.ExportFailed)
 	withdrawn := subtractParts(ready.Parts, c.checkDownload(ready.ID, t.TempDir()).Parts)
 	c.waitForCompletion()
@@ -313,7 +321,7 @@ func TestHolderRestart(t *testing.T) {
 			t.Errorf("%s of a failed export remains", path)
 		}
 	}
-	_, err := c.client.DeleteExport(context.Background(), ready.ID)
+	_, err = c.client.DeleteExport(context.Background(), ready.ID)
 	require.NoError(t, err)
 	c.waitForLinkRelease()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -43,24 +42,36 @@ func (m *Manager) handleStart(ctx context.Context, caller cluster.NodeID, reques
 		return nil, err
 	}
 	created, input, err := e.create(ctx, request, view)
+	var defined *definition
 	if err != nil {
 		e.stop(err)
+	} else {
+		defined = &definition{ID: e.id, Request: *request, Offsets: input.plan.Offsets, Sources: input.plan.Sources}
+		m.sendDefinition(ctx, defined)
 	}
-	// admit has counted this goroutine.
-	go func() {
-		defer m.goroutines.Done()
-		m.goroutines.Go(func() { m.supervise(e) })
-		if err == nil {
-			if err := e.write(request, view, input); err != nil {
-				e.fail(err)
-			}
-		}
-		m.mutex.Lock()
-		m.runningCount--
-		m.mutex.Unlock()
-		close(e.written)
-	}()
+	go e.run(defined, func() (*tombstone.View, scanInput, error) { return view, input, err })
 	return created, err
+}
+
+// run is the goroutine that admit has counted. It writes the rows that getInput returns. defined is nil if that fails.
+func (e *localExport) run(defined *definition, getInput func() (*tombstone.View, scanInput, error)) {
+	m := e.manager
+	defer m.goroutines.Done()
+	m.goroutines.Go(func() { m.supervise(e) })
+	if defined != nil {
+		m.goroutines.Go(func() { e.resendDefinition(defined) })
+	}
+	view, input, err := getInput()
+	if err == nil {
+		err = e.write(&defined.Request, view, input)
+	}
+	if err != nil {
+		e.fail(err)
+	}
+	m.mutex.Lock()
+	m.runningCount--
+	m.mutex.Unlock()
+	close(e.written)
 }
 
 // scanInput fixes the rows of an export and the link rows that give them their owners.
@@ -81,11 +92,8 @@ func (e *localExport) create(ctx context.Context, request *Request, view *tombst
 	if err != nil {
 		return nil, input, status.Errorf(status.Unavailable, "the export cannot start, because the end of a partition is unknown: %v", err)
 	}
-	if input.resolver = config.NewOwnerResolver(linkOffsets); e.signal != record.Metrics {
-		e.ownerRules, e.oldestArrival = view.Stamp().Rules, new(time.Duration)
-		if *e.oldestArrival, err = input.resolver.LoadHistory(ctx); err != nil {
-			return nil, input, status.Errorf(status.Unavailable, "the export cannot start, because the ledger cannot be read: %v", err)
-		}
+	if input.resolver, err = e.newOwnerResolver(ctx, view, linkOffsets); err != nil {
+		return nil, input, err
 	}
 	created, err = callCatalog(ctx, config.Control, createEntryMethod, &createCommand{
 		Entry: entry{
@@ -97,11 +105,26 @@ func (e *localExport) create(ctx context.Context, request *Request, view *tombst
 	if err != nil {
 		return nil, input, err
 	}
-	// Links are kept for e only after its pin. So the rows through that round must come with their owners, and expired rows not at all.
-	input.plan, err = config.Engine.PlanScan(ctx, view, query.OffsetScanRequest{
-		Query: request.Query, Offsets: offsets, MinRound: created.CommittedRound, ExpiredWindow: created.RowsExpiredThrough,
-	})
+	input.plan, err = config.Engine.PlanScan(ctx, view, newScanRequest(created, request, offsets, nil))
 	return created, input, err
+}
+
+func (e *localExport) newOwnerResolver(ctx context.Context, view *tombstone.View, linkOffsets []logpos.Offset) (discovery.OwnerResolver, error) {
+	resolver := e.manager.config.NewOwnerResolver(linkOffsets)
+	if e.signal == record.Metrics {
+		return resolver, nil
+	}
+	oldestArrival, err := resolver.LoadHistory(ctx)
+	if err != nil {
+		return nil, status.Errorf(status.Unavailable, "the export cannot start, because the ledger cannot be read: %v", err)
+	}
+	e.ownerRules, e.oldestArrival = view.Stamp().Rules, &oldestArrival
+	return resolver, nil
+}
+
+func newScanRequest(stored *entry, request *Request, offsets []logpos.Offset, earlierSources *query.ScanSources) query.OffsetScanRequest {
+	// Links are kept for an export only after its pin. So the rows through that round must come with their owners, and expired rows not at all.
+	return query.OffsetScanRequest{Query: request.Query, Offsets: offsets, MinRound: stored.CommittedRound, ExpiredWindow: stored.RowsExpiredThrough, EarlierSources: earlierSources}
 }
 
 // flushPartitions returns the last offsets of the rows, and of their links, in at least partitionCount partitions.
@@ -160,6 +183,9 @@ func (m *Manager) useExport(ctx context.Context, request *exportRequest, use fun
 }
 
 func (m *Manager) handleDescribe(ctx context.Context, caller cluster.NodeID, request *exportRequest) (result *progress, err error) {
+	if err := m.waitForRestart(ctx, request.ID); err != nil {
+		return nil, err
+	}
 	err = m.useExport(ctx, request, func(e *localExport, _ *tombstone.View) error {
 		result = e.describeWithLinks(ctx, caller)
 		return nil

@@ -90,6 +90,9 @@ type Manager struct {
 	// memoryLimit is the Go memory limit, of which the filters get a share.
 	memoryLimit int64
 
+	// orphansScanned is closed once the exports of the previous process are restarted or failed.
+	orphansScanned chan struct{}
+
 	ctx             context.Context
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
@@ -111,7 +114,7 @@ type Manager struct {
 func Open(env platform.Env, config Config) (*Manager, error) {
 	m := &Manager{
 		env: env, config: config, workerCount: min(runtime.GOMAXPROCS(0), maxWorkerCount), memoryLimit: debug.SetMemoryLimit(-1),
-		exports: map[string]*localExport{}, startSlots: platform.NewSemaphore(countStartSlots()), isMemoryLow: platform.IsMemoryLow,
+		exports: map[string]*localExport{}, orphansScanned: make(chan struct{}), startSlots: platform.NewSemaphore(countStartSlots()), isMemoryLow: platform.IsMemoryLow,
 	}
 	m.renderSlots, m.largeRenderSlot = platform.NewSemaphore(m.workerCount), platform.NewSemaphore(1)
 	var err error
@@ -167,7 +170,7 @@ func (m *Manager) loadExports() error {
 	return platform.SyncDirectory(fs, m.config.Directory)
 }
 
-// Close stops m. A running export is failed at the next Open.
+// Close stops m. A running export starts again at the next Open.
 func (m *Manager) Close() error {
 	m.mutex.Lock()
 	m.cancel()

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/torvik/tombline/client"
@@ -22,7 +23,7 @@ const (
 	// orphanScanInterval bounds the life of an entry whose creation was committed after its timeout.
 	orphanScanInterval = time.Hour
 	orphanPageSize     = 100
-	lostFilesReason    = "its holder restarted before it was ready, or lost its files"
+	lostFilesReason    = "its holder lost its files, or restarted together with the controllers before it was ready"
 )
 
 // ReadOldestPin returns the minimum of the pins of the exports whose holder may still have files. Such an export
@@ -83,9 +84,11 @@ func (m *Manager) reportDestroyed(ctx context.Context, id, reason string, withdr
 	return err
 }
 
-// runOrphanScans reports the entries of this node that no supervise call covers, such as those of an earlier process.
+// runOrphanScans restarts or reports the entries of this node that no supervise call covers, such as those of an earlier process.
 func (m *Manager) runOrphanScans() {
+	markScanned := sync.OnceFunc(func() { close(m.orphansScanned) })
 	for m.retryUntilDone(m.ctx, "report the exports without files", m.reportOrphans) == nil {
+		markScanned()
 		_ = platform.Sleep(m.ctx, orphanScanInterval)
 	}
 }
@@ -104,7 +107,7 @@ func (m *Manager) reportOrphans(ctx context.Context) error {
 			if request.Before = stored.ID; isHeld {
 				continue
 			}
-			if err := m.reportDestroyed(ctx, stored.ID, lostFilesReason, 0); err != nil {
+			if err := m.restartOrFail(ctx, &stored); err != nil {
 				return err
 			}
 		}

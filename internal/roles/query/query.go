@@ -158,4 +158,17 @@ type OffsetScanRequest struct {
 	MinRound layout.Round
 	// ExpiredWindow is a Layout.RowsExpiredThrough. No row of the windows through it is read.
 	ExpiredWindow layout.WindowID
+	// EarlierSources, unless nil, belongs to an earlier plan of this request. The scan has its rows, or fails with status.Gone.
+	EarlierSources *ScanSources
+}
+
+// ScanSources states where the rows of an OffsetScanRequest were when it was planned.
+type ScanSources struct {
+	// Committed and Frontier are those of the layout.
+	Committed layout.Round    `json:"committed"`
+	Frontier  []logpos.Offset `json:"frontier"`
+	// UnneededOffsets has, for each partition, an offset through which it had no match.
+	UnneededOffsets []logpos.Offset `json:"unneeded_offsets"`
+	// LostShardCounts has the number of lost row shards of each window that could hold a match.
+	LostShardCounts map[layout.WindowID]int `json:"lost_shard_counts"`
 }

@@ -24,8 +24,10 @@ const listingTimeout = 4 * time.Second
 // ScanPlan fixes the rows of an OffsetScanRequest: those that had not expired when PlanScan returned.
 type ScanPlan struct {
 	query.OffsetScanRequest
-	task   *plan.Task
-	pinned *layout.Layout
+	// Sources lets a later plan select the same rows.
+	Sources query.ScanSources
+	task    *plan.Task
+	pinned  *layout.Layout
 	// windows lists those of pinned that can hold a match.
 	windows []*layout.Window
 }
@@ -45,6 +47,9 @@ func (p *ScanPlan) listPartitions() (partitions []fanout.Target) {
 func (e *Engine) PlanScan(ctx context.Context, view *tombstone.View, request query.OffsetScanRequest) (*ScanPlan, error) {
 	streamTask, err := plan.NewTask(plan.OperationStream, view, request.Query)
 	pinned := e.layouts.Layout()
+	if request.EarlierSources != nil {
+		request.MinRound = max(request.MinRound, request.EarlierSources.Committed)
+	}
 	for err == nil && (pinned.Committed < request.MinRound || pinned.RowsExpiredThrough < request.ExpiredWindow) {
 		pinned, err = e.layouts.WaitForLayout(ctx, pinned.Version+1)
 	}
@@ -67,6 +72,12 @@ func (e *Engine) PlanScan(ctx context.Context, view *tombstone.View, request que
 		listed = mergedResult{Report: fanout.NewFailedReport(e.coordinator.ListRowShards(scanPlan.pinned), err), Value: newPartialResult(listing)}
 	}
 	scanPlan.applyListing(listed, e.cluster.Map())
+	if request.EarlierSources != nil {
+		if err := scanPlan.inheritSources(request.EarlierSources, e.cluster.Map()); err != nil {
+			return nil, err
+		}
+	}
+	scanPlan.Sources = scanPlan.describeSources()
 	return scanPlan, ctx.Err()
 }
 

@@ -87,6 +87,20 @@ func TestScanOffsetsFailsIfMatchesExpireBeforeTheyAreRead(t *testing.T) {
 						t.Errorf("ScanOffsets of later rows = %v after %d rows, expected success", err, rowCount)
 					}
 				}
+				// A plan with the earlier sources has the outcome of the earlier plan.
+				for _, earlier := range []*ScanPlan{whole, unaffected} {
+					request := earlier.OffsetScanRequest
+					request.EarlierSources = &earlier.Sources
+					expectedCount, expectedErr := scan(earlier)
+					rowCount := 0
+					repeated, err := c.engine.PlanScan(context.Background(), c.getView(), request)
+					if err == nil {
+						rowCount, err = scan(repeated)
+					}
+					if status.Is(err, status.Gone) != status.Is(expectedErr, status.Gone) || expectedErr == nil && rowCount != expectedCount {
+						t.Errorf("a repeated scan = %v after %d rows, expected %v after %d", err, rowCount, expectedErr, expectedCount)
+					}
+				}
 				if _, err := scan(c.planScan(whole.OffsetScanRequest)); err != nil {
 					t.Errorf("ScanOffsets of a plan after the expiry = %v, expected success", err)
 				}
