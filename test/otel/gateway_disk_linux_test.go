@@ -44,6 +44,32 @@ func TestGatewayDoesNotStartOnTheRootVolume(t *testing.T) {
 	}
 }
 
+// The device of such a volume differs from that of /, also in a container that gets a directory of the root volume of its host.
+func TestGatewayDoesNotStartOnAVolumeWithOtherWriters(t *testing.T) {
+	t.Setenv("GATEWAY_START_BYTES", "1024")
+	volume, boundDirectory := mountQueueDisk(t, 1<<20), t.TempDir()
+	paths, err := filepath.Glob(filepath.Join(volume, "*"))
+	require.NoError(t, errors.Join(err, os.Chmod(volume, 0o755)))
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	queueDirectory, otherPath := filepath.Join(volume, "the queue"), filepath.Join(volume, "other.log")
+	requireRefusal := func(description string) {
+		if err := reserveQueueSpace(t); err == nil || !strings.Contains(err.Error(), "expected a volume of its own") {
+			t.Errorf("with %s the script returned %v, expected a refusal", description, err)
+		}
+	}
+	t.Setenv("GATEWAY_QUEUE_DIRECTORY", queueDirectory)
+	require.NoError(t, errors.Join(reserveQueueSpace(t), os.WriteFile(otherPath, nil, 0o600)))
+	requireRefusal("another file")
+	require.NoError(t, errors.Join(os.Remove(otherPath), os.Chmod(volume, 0o777)))
+	requireRefusal("a directory that any user can write")
+	require.NoError(t, syscall.Mount(queueDirectory, boundDirectory, "", syscall.MS_BIND, ""))
+	defer func() { require.NoError(t, syscall.Unmount(boundDirectory, 0)) }()
+	t.Setenv("GATEWAY_QUEUE_DIRECTORY", boundDirectory)
+	requireRefusal("a bind mount of a subdirectory")
+}
+
 func TestGatewayDoesNotStartWithoutFreeSpace(t *testing.T) {
 	t.Setenv("GATEWAY_QUEUE_DIRECTORY", t.TempDir())
 	t.Setenv("GATEWAY_START_BYTES", fmt.Sprint(int64(1)<<60))
