@@ -34,3 +34,11 @@ Regrouped rows are ordered by rider, so the resources of a fleet alternate. Beyo
 **Cost.** That memory, for an export with such rows. They appear later in its `row_count`, and one core matches them.
 
 **Tests.** `TestExportStoresManyAlternatingLargeResourcesForManyRows`, formerly the expected failure, and `TestErasuresReachRowsThatWaitToBeSorted`.
+
+## More resources than the memory holds
+
+**Fix.** The export scans its rows up to 8 times. Each scan takes the large resources that fit three quarters of the memory of the sort, and skips the rows of the others before their owners are looked up. The plan fixes the rows, so each is in one scan. Nothing new reaches the disk, so erasures have no further place to reach. `TestExportSharesAlternatingResourcesThatExceedItsMemory` passes, with 100 resources of 80 KB and 3 MiB for the sort.
+
+**Cost.** A scan for each 14 MiB of compressed resources on a node of 1 GiB, also if they do not alternate, and so more time in which records can expire. Data points are exempt. The time was not measured on real processes.
+
+**Still open.** The eighth scan takes all that remain, because a resource for each row would otherwise need scans without end. And the sort still passes on its rows whenever those fill it, so among millions of rows each part gets a copy from each flush. Fewer resources for each scan would trade that for more scans, which was not tried. `TestExportSharesResourcesThatAlternateAmongManyRows` is the expected failure.

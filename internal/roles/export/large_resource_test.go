@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,12 +63,22 @@ func TestExportStoresManyAlternatingLargeResourcesForManyRows(t *testing.T) {
 	require.NoError(t, checkExportSize(t, makeRowsWithLargeResources(6*resourceCount, resourceCount, 15_000), client.FormatParquet, 3*resourceCount))
 }
 
-// journal/bugs/export-repeats-large-resource.md has the cause.
 func TestExportSharesAlternatingResourcesThatExceedItsMemory(t *testing.T) {
 	const resourceCount = 100
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(96 << 20))
-	violation := checkExportSize(t, makeRowsWithLargeResources(6*resourceCount, resourceCount, 15_000), client.FormatParquet, 3*resourceCount)
-	require.ExpectFailure(t, "an export copies large resources for each row if more alternate than it can sort in memory", violation)
+	rows := append(makeRowsWithLargeResources(6*resourceCount, resourceCount, 15_000), makeTraceLog(2, "small resource"))
+	require.NoError(t, checkExportSize(t, rows, client.FormatParquet, 3*resourceCount))
+}
+
+// journal/bugs/export-repeats-large-resource.md has the cause.
+func TestExportSharesResourcesThatAlternateAmongManyRows(t *testing.T) {
+	const resourceCount = 200
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(96 << 20))
+	rows := makeRowsWithLargeResources(12*resourceCount, resourceCount, 1200)
+	for index := range rows {
+		rows[index].Body = makeTraceLog(1, strings.Repeat("x", 4000)).Body
+	}
+	require.ExpectFailure(t, "an export copies its large resources each time that their rows fill its memory", checkExportSize(t, rows, client.FormatParquet, 3*resourceCount))
 }
 
 // Beyond the memory of the sort, a row may take a copy of its resource in the source file and in the part.

@@ -54,6 +54,7 @@ type writer struct {
 	largeBlockBytes int
 	batchCount      atomic.Uint64
 	sorter          resourceSorter
+	passes          passSelector
 }
 
 // bucket is one unfinished part and the rows of its next block.
@@ -107,11 +108,14 @@ func (e *localExport) write(request *Request, view *tombstone.View, input scanIn
 	w.sorter = resourceSorter{lock: platform.NewSemaphore(1), getMaxBytes: e.manager.getLookupBatchBytes, addRows: func(ctx context.Context, rows []record.Row) error {
 		return w.addRowsInChunks(ctx, rows, make([][]int, bucketCount))
 	}}
-	if err := w.copyRows(input); err != nil {
-		return err
-	}
-	if err := w.sorter.flushLocked(e.ctx); err != nil {
-		return err
+	w.passes = passSelector{maxBytes: e.manager.getLookupBatchBytes() * 3 / 4, passesByHash: map[record.ValueHash]int{}}
+	for hasRows := true; hasRows; hasRows = w.passes.advancePass() {
+		if err := w.copyRows(input); err != nil {
+			return err
+		}
+		if err := w.sorter.flushLocked(e.ctx); err != nil {
+			return err
+		}
 	}
 	group, ctx := errgroup.WithContext(e.ctx)
 	group.SetLimit(e.manager.workerCount)
@@ -160,6 +164,10 @@ func (w *writer) copyRows(input scanInput) error {
 	group.Go(func() error {
 		defer close(scanned)
 		return manager.config.Engine.ScanOffsets(ctx, input.plan, w.export.recordOutage, func(rows []record.Row, afterRound layout.Round) error {
+			// Data points are stored by resource, so theirs do not alternate.
+			if w.export.signal != record.Metrics {
+				rows = w.passes.selectRows(rows)
+			}
 			rows, err := w.export.resolveTraceIDs(manager.config.Tombstones.View(), rows)
 			if err != nil {
 				return err
