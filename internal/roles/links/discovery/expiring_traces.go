@@ -17,9 +17,8 @@ type expiryLookup struct{ finder *Finder }
 func (f *Finder) NewExpiryLookup() store.ExpiryLookup { return &expiryLookup{finder: f} }
 
 func (l *expiryLookup) MayExpireOutdatedRecords(ctx context.Context) (bool, error) {
-	f := l.finder
-	history, err := f.ReadHistory(ctx, nil)
-	return err == nil && history.OutdatedThrough != 0 && f.Clock.GetUptime()-link.ComputeRetention(f.Retention.Get(), f.Horizon.Get()) <= history.OutdatedThrough, err
+	history, err := l.finder.ReadHistory(ctx, nil)
+	return err == nil && history.OutdatedThrough != 0 && l.MayLinkStoredRecords(history.OutdatedThrough), err
 }
 
 func (l *expiryLookup) MayLinkStoredRecords(arrival time.Duration) bool {
