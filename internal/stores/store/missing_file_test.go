@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -22,6 +23,23 @@ func TestSegmentDeletedWithoutADescriptorIsCorrupt(t *testing.T) {
 		require.NoError(t, f.Salvage(t.Context(), lost, nil, func(SalvageResult) bool { return true }))
 		if corrupt := f.Status().Corrupt; len(corrupt) > 0 {
 			t.Fatalf("Corrupt = %v after the salvage, expected none", corrupt)
+		}
+	})
+}
+
+func TestVerificationFindsASegmentThatWasDeletedWhileOpen(t *testing.T) {
+	runWithStore(t, Config{VerifyInterval: time.Minute}, Options{DefersMerges: true}, func(t *testing.T, f *fixture) {
+		f.append(2, 1)
+		waitForBackgroundWork()
+		require.NoError(t, f.fs.Remove(listSegmentPaths(t, f.fs)[0]))
+		time.Sleep(2 * time.Minute)
+		deleted := Range{Through: 1}
+		if corrupt := f.Status().Corrupt; !slices.Equal(corrupt, []Range{deleted}) {
+			t.Fatalf("Corrupt = %v, expected %v", corrupt, deleted)
+		}
+		require.NoError(t, f.Salvage(t.Context(), deleted, nil, func(SalvageResult) bool { return true }))
+		if corrupt, paths := f.Status().Corrupt, listSegmentPaths(t, f.fs); len(corrupt) > 0 || len(paths) != 2 {
+			t.Fatalf("Corrupt = %v and the files are %v after the salvage, expected none and two", corrupt, paths)
 		}
 	})
 }

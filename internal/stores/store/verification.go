@@ -104,13 +104,24 @@ func (v *verifier) paceVerification(ctx context.Context, readBytes int) error {
 }
 
 func (v *verifier) verifyEntry(e *entry, pace func(readBytes int) error) error {
-	if err := e.file.Verify(pace); err != nil {
+	if err := cmp.Or(e.file.Verify(pace), v.checkDirectoryEntry(e)); err != nil {
 		return v.set.checkReadError(e, err)
 	}
 	v.set.mutex.Lock()
 	defer v.set.mutex.Unlock()
 	e.verifiedAt, v.isUnsaved = time.Now(), true
 	v.queue.MoveToBack(e.queued)
+	return nil
+}
+
+// checkDirectoryEntry returns segment.ErrCorrupt if another program has deleted the file of e, which only its descriptor then keeps.
+func (v *verifier) checkDirectoryEntry(e *entry) error {
+	_, err := v.set.env.FS.Stat(v.set.getPath(e))
+	v.set.mutex.Lock()
+	defer v.set.mutex.Unlock()
+	if errors.Is(err, os.ErrNotExist) && e.queued != nil {
+		return fmt.Errorf("%w: its file was deleted while it was open", segment.ErrCorrupt)
+	}
 	return nil
 }
 
