@@ -276,7 +276,7 @@ func (t *term) recordFailure(err error) {
 	if errors.Is(err, errInconsistent) {
 		t.logger.Error("a round of regrouping is inconsistent and is repeated", "error", err)
 	} else {
-		t.logger.Debug("a round of regrouping has failed", "error", err)
+		t.logger.Info("a round of regrouping has failed", "error", err)
 	}
 	switch cause, _ := errors.AsType[*failure](err); {
 	case cause == nil:

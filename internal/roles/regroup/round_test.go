@@ -142,7 +142,9 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			}
 			startedAt = time.Now()
 			if _, err := c.term.runStep(t.Context()); err != nil {
-				failedStepCount++
+				if failedStepCount++; !strings.Contains(c.driverLog.String(), `level=INFO msg="a round of regrouping has failed"`) {
+					t.Errorf("the log lacks the failure %v:\n%s", err, &c.driverLog)
+				}
 			} else if strings.Contains(c.driverLog.String(), "has failed") {
 				recoveredStepCount++
 			}
