@@ -3,6 +3,8 @@ package machinecheck
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,7 +75,19 @@ func (c *Config) runCommand(ctx context.Context, input []byte) ([]byte, error) {
 	return stdout, nil
 }
 
-var httpClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+// newHTTPClient trusts only the authorities of SSL_CERT_FILE if that is set. Go would add them to the roots of the system.
+func newHTTPClient() (*http.Client, error) {
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, ForceAttemptHTTP2: true}
+	if path := os.Getenv("SSL_CERT_FILE"); path != "" {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("read SSL_CERT_FILE: %w", err)
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(content)
+	}
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}, nil
+}
 
 func (c *Config) postRequest(ctx context.Context, input []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.URL, bytes.NewReader(input))
@@ -87,6 +101,10 @@ func (c *Config) postRequest(ctx context.Context, input []byte) ([]byte, error) 
 			return nil, fmt.Errorf("read token_file: %w", err)
 		}
 		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff")))
+	}
+	httpClient, err := newHTTPClient()
+	if err != nil {
+		return nil, err
 	}
 	response, err := httpClient.Do(request)
 	if withURL, hasURL := errors.AsType[*url.Error](err); hasURL {

@@ -2,6 +2,7 @@ package machinecheck
 
 import (
 	"context"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"net/http"
@@ -152,4 +153,18 @@ func TestTimeoutEndsTheChildrenOfTheCommand(t *testing.T) {
 	case <-time.After(30 * time.Second):
 		t.Error("the child of the command is still running")
 	}
+}
+
+func TestCertificateFileReplacesTheRootsOfTheSystem(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, confirmation) }))
+	defer server.Close()
+	systemDirectory, otherPath := t.TempDir(), filepath.Join(t.TempDir(), "other.pem")
+	serverPath := filepath.Join(systemDirectory, "server.pem")
+	require.NoError(t, os.WriteFile(serverPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(otherPath, nil, 0o600))
+	t.Setenv("SSL_CERT_DIR", systemDirectory)
+	t.Setenv("SSL_CERT_FILE", otherPath)
+	requireOutcome(t, Config{URL: server.URL}, "certificate")
+	t.Setenv("SSL_CERT_FILE", serverPath)
+	requireOutcome(t, Config{URL: server.URL}, "")
 }
