@@ -34,6 +34,8 @@ const (
 	pingInterval = 200 * time.Millisecond
 	// bandwidthPingInterval replaces it for bandwidthPing. Behind a balancer, a connection has few requests a second.
 	bandwidthPingInterval = 30 * time.Second
+	// drainPingTimeout bounds the round trip of drainPing, which can queue behind an upload.
+	drainPingTimeout = 5 * time.Second
 	// lingerTimeout lets the peer read the last frames: closing a socket with unread input resets it.
 	lingerTimeout = time.Second
 
@@ -42,6 +44,9 @@ const (
 	defaultWindowBytes = 65535
 	headerTableBytes   = 4096
 )
+
+// drainPing follows the first GOAWAY of a connection.
+var drainPing = [8]byte{'d', 'r', 'a', 'i', 'n'}
 
 // bandwidthPing is the payload with which grpc-go sizes its receive window. It has no
 // timeout, unlike a keepalive, and the responses of this server fit the initial window.
@@ -81,6 +86,8 @@ type connection struct {
 	// unreadBytes is the capacity of the chunks of streams.
 	unreadBytes  int
 	isReadPaused bool
+	// drainTimer, unless nil, ends the wait for the acknowledgement of drainPing.
+	drainTimer *time.Timer
 	// heldPingTimer, unless nil, answers a ping. The last one was answered at lastPingTime.
 	heldPingTimer *time.Timer
 	lastPingTime  time.Time
@@ -208,6 +215,18 @@ func (c *connection) checkIdleTime() {
 	}
 }
 
+// announceDrainLocked tells the client to open no further stream, and drains c one round trip later. So a stream
+// that is already on its way is not refused (RFC 9113, section 6.8), which some clients report as an error.
+func (c *connection) announceDrainLocked() {
+	if c.isDraining || c.drainTimer != nil {
+		return
+	}
+	c.drainTimer = time.AfterFunc(drainPingTimeout, c.drain)
+	_ = c.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+	_ = c.framer.WritePing(false, drainPing)
+	c.flushOutput()
+}
+
 // drain refuses new streams, and closes c after the others.
 func (c *connection) drain() {
 	c.mutex.Lock()
@@ -247,6 +266,9 @@ func (c *connection) close() {
 	}
 	if c.heldPingTimer != nil {
 		c.heldPingTimer.Stop()
+	}
+	if c.drainTimer != nil {
+		c.drainTimer.Stop()
 	}
 }
 
@@ -301,6 +323,8 @@ func (c *connection) receiveFrame() error {
 	case *http2.PingFrame:
 		if !frame.IsAck() {
 			c.receivePing(frame.Data)
+		} else if c.drainTimer != nil && frame.Data == drainPing {
+			c.drainLocked()
 		}
 	case *http2.PriorityFrame:
 		if frame.StreamDep == frame.StreamID {

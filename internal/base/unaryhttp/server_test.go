@@ -284,6 +284,22 @@ func TestGRPCClientLosesNoCallToTheMaximumAge(t *testing.T) {
 	})
 }
 
+func TestStreamThatCrossesTheGoAwayOfAnOldConnectionIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runOnNetwork(t, simnet.New(1).AddHost("a").NewEnv(vfs.NewMem()).Network, "a:4317", func(f *fixture) {
+			client := f.dial()
+			for _, id := range []uint32{1, 3} {
+				time.Sleep(time.Second)
+				openStream(client.Framer, id, "/hash")
+				require.NoError(f, client.WriteData(id, true, nil))
+			}
+			if frames := client.describeFrames(); strings.Count(frames, "200") != 2 || !strings.HasSuffix(frames, "goaway:NO_ERROR") {
+				f.Errorf("the frames are %q, expected two responses and a final GOAWAY", frames)
+			}
+		}, func(server *unaryhttp.Server) { server.MaxConnectionAge = time.Millisecond })
+	})
+}
+
 func TestResetStreamsCountUntilTheirHandlersEnd(t *testing.T) {
 	runWithServer(t, func(f *fixture) {
 		client := f.dial()

@@ -215,7 +215,7 @@ func (s *stream) runHandler() {
 		defer c.mutex.Unlock()
 		if httpguts.HeaderValuesContainsToken(s.header["Connection"], "close") || c.expiry.HasPassed() {
 			delete(s.header, "Connection")
-			c.drainLocked() // GOAWAY precedes the response, so that the retry takes a new connection.
+			c.announceDrainLocked() // GOAWAY precedes the response, so that the retry takes a new connection.
 		}
 		switch isSent := cause == nil && s.sendResponse(); {
 		case !isSent && !s.hasFailed():
