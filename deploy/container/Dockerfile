@@ -4,6 +4,8 @@ WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
+# The build context omits the other tracked files, for which Go would add +dirty to the version.
+RUN git ls-files -z ':!client' ':!cmd' ':!go.mod' ':!go.sum' ':!internal' | git update-index -z --skip-worktree --stdin
 ARG TARGETARCH
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -ldflags='-s -w' -o /output/ ./cmd/tombline
 
