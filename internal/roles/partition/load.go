@@ -51,10 +51,11 @@ func (m *loadMeter) addSample(leaderCount int, probeDelay time.Duration) {
 	}
 	times, err := m.readCPUTimes()
 	elapsedSeconds := times.Busy + times.Idle - m.times.Busy - m.times.Idle
-	if err != nil || elapsedSeconds <= 0 {
+	if err != nil || elapsedSeconds == 0 {
 		return
 	}
-	if !m.sampledAt.IsZero() {
+	// The times fall if the CPU quota is lowered.
+	if !m.sampledAt.IsZero() && elapsedSeconds > 0 {
 		computeWeight := func(period time.Duration) float32 {
 			return float32(1 - math.Exp(-time.Since(m.sampledAt).Seconds()/period.Seconds()))
 		}
