@@ -48,6 +48,7 @@ A problem, the options with their numbers, and the choice.
 - [A table of value filters, and data points by series](decisions/filter-table-and-series-order.md)
 - [A smaller first stage](decisions/first-stage.md)
 - [Rewind a gateway's queue before its Collector starts](decisions/gateway-queue-rewind.md)
+- [Growth that stays, and what prevents its removal](decisions/growth-that-stays.md)
 - [The Helm chart](decisions/helm-chart.md)
 - [Storing each ingest ID once](decisions/idempotency-size.md)
 - [The index of a link entry holds hashes, not tombstones](decisions/indexes-of-link-entries.md)
@@ -70,6 +71,7 @@ A problem, the options with their numbers, and the choice.
 - [Logging a batch where it arrives](decisions/local-log.md)
 - [The locator](decisions/locator.md)
 - [LogQL errors, series and mixed releases](decisions/logql-errors-and-series.md)
+- [Exact LogQL quantiles for small ranges](decisions/logql-exact-quantiles.md)
 - [LogQL operators, range functions and stages](decisions/logql-operators.md)
 - [What a read costs among 1,000 nodes](decisions/lookups-among-many-nodes.md)
 - [What two destroyed disks take with them](decisions/losses-beyond-two-disks.md)
@@ -238,6 +240,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The rules of a configuration file were ignored](bugs/configured-rules-were-ignored.md)
 - [A query could return a linked record at an offset that a rollback used again](bugs/confirmed-offsets-after-a-rollback.md)
 - [A conflict with a batch without stored records got 503 while a node was down](bugs/conflict-with-an-empty-batch.md)
+- [A chart failed when two series started far apart within one bar](bugs/console-chart-fails-after-two-starts-in-a-bar.md)
 - [The console drew wrong bars for irregular series](bugs/console-draws-irregular-series-wrongly.md)
 - [The console filed what was not reviewed, and lost selected identifiers](bugs/console-files-unreviewed-erasures.md)
 - [Charts of counters and histograms](bugs/console-metric-charts.md)
@@ -302,6 +305,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The drop counts showed an erased ID in a service name](bugs/erased-id-in-service-name.md)
 - [An erasure destroyed the last evidence of a damaged link](bugs/erasure-before-link-recovery.md)
 - [An erasure during the upgrade scan kept and removed the wrong records](bugs/erasure-during-the-upgrade-scan.md)
+- [Large erasure files beside other load got a node killed](bugs/erasure-files-beside-other-limits.md)
 - [An erasure is listed twice after two rollbacks](bugs/erasure-listed-twice-after-rollbacks.md)
 - [An erasure that was open at the upgrade left linked records](bugs/erasure-open-at-the-upgrade.md)
 - [An erasure under an exempt key did not follow its merge](bugs/erasure-under-a-merged-exempt-key.md)
@@ -401,6 +405,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A leader whose appends reached nobody kept its partition](bugs/leader-without-appends.md)
 - [After a zone cut, leaderships rotated and ingest stayed at half](bugs/leaderships-rotate-after-a-zone-cut.md)
 - [A learner that had missed its promotion never voted](bugs/learner-withholds-its-vote.md)
+- [The ledger grew for ever while an erased person sent](bugs/ledger-grows-with-expired-links.md)
 - [A lifted service drop returned after a recovery](bugs/lifted-drop-returned.md)
 - [Without rounds, a linked record outlived its link](bugs/link-expires-before-linked-record.md)
 - [Exports lacked records that queries returned](bugs/link-rounds.md)
@@ -416,6 +421,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The key `name` missed structured bodies and scope attributes](bugs/log-name-skips-nested-values.md)
 - [`recover` destroyed the log and spill of a quarantined node](bugs/log-of-a-quarantined-node.md)
 - [A paused node stored the retry of a log line twice](bugs/log-retry-after-a-pause.md)
+- [LogQL differed from a run of Loki, and the probes missed three kinds of line](bugs/logql-differs-from-a-run-of-loki.md)
 - [`| json` missed an invalid value before a valid member](bugs/logql-json-error.md)
 - [LogQL missed a line by its own 19-digit number](bugs/logql-long-integers.md)
 - [LogQL returned other lines, series and values than Loki](bugs/logql-silent-differences.md)
@@ -481,6 +487,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [After a raise of `link_horizon`, receipts claim too much](bugs/raised-horizon-is-not-recorded.md)
 - [A raised retention outlived the link evidence of the ledger](bugs/raised-retention-outlives-link-evidence.md)
 - [The replays of one erased phone stopped all reads](bugs/read-barrier-stops-all-reads.md)
+- [After a restart of the controllers, reads waited for every open erasure](bugs/read-barrier-waits-for-earlier-erasures.md)
 - [One failed read at the start reset an intact database](bugs/read-error-at-start-resets-databases.md)
 - [Read errors of 4 s reset the state of every running controller](bugs/read-error-resets-running-controllers.md)
 - [Reads mask a burst of erasures once, not once each](bugs/reads-during-a-burst.md)
@@ -517,6 +524,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A gateway discards every batch, and nothing alerts](bugs/refused-batches-without-a-metric.md)
 - [What was kept of a submission that CI refused](bugs/refused-submission.md)
 - [One regular expression blocked all reads](bugs/regex-query-blocks-all-reads.md)
+- [Regular expressions took nodes of 1 GiB to 3 GiB](bugs/regular-expressions-outside-every-budget.md)
 - [A rejected record left its trace unlinked](bugs/rejected-record-left-its-trace.md)
 - [Related identifiers were missing, or wrongly shared](bugs/related-identifiers-are-missed.md)
 - [Related identifiers erased other people](bugs/related-identifiers-erase-others.md)
@@ -533,6 +541,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Needless replacements delayed erasures after a storage stall](bugs/replacements-after-a-storage-stall.md)
 - [A retry gets its 200 while one disk holds the batch](bugs/replay-from-the-only-log-of-a-recovery.md)
 - [The upgrade let a linked record of an erased rider return](bugs/replay-under-a-former-trace-id.md)
+- [Connections within requests took a node beyond 1 GiB](bugs/requests-in-progress-outside-every-budget.md)
 - [Diverged storage and a full spill waited for each other](bugs/resend-beside-a-full-spill.md)
 - [A diverged log lost the drop counts that it still had](bugs/resent-drop-counts.md)
 - [A receipt miscounted the removals after a resend](bugs/resent-link-lowers-removed-count.md)
@@ -558,6 +567,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A retry got 413 after a rule change](bugs/retry-after-rule-change.md)
 - [After the loss of all logs, every retry was stored again](bugs/retry-after-the-loss-of-all-logs.md)
 - [A retry after the loss of all idempotency tables](bugs/retry-after-the-loss-of-all-tables.md)
+- [A retry after two losses brought back an erased record](bugs/retry-after-two-losses.md)
 - [A retry before the resend of its batch gets a new answer (open)](bugs/retry-before-a-resend.md)
 - [A retry did not restore a lost record of a trace that mentions an erased rider](bugs/retry-beside-a-vetoed-mention.md)
 - [A retry erased a shared trace from before a rule change](bugs/retry-erases-old-shared-trace.md)
@@ -579,6 +589,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`safe-to-stop` approved an outage](bugs/safe-to-stop-approves-an-outage.md)
 - [Linked records stayed after `recover` with later aliases](bugs/salvage-before-an-alias.md)
 - [Streaming reads missed salvaged records](bugs/scan-misses-salvaged-rows.md)
+- [The controller leader decoded every export that had ever existed](bugs/scans-of-ended-exports.md)
 - [Searches for late links waited for builds that they did not need](bugs/search-waited-for-builds-of-listed-batches.md)
 - [A second identifier erased the other riders of a trace](bugs/second-key-erases-other-riders.md)
 - [Bringing matcher version 3 to existing clusters](bugs/second-matcher-upgrade.md)
@@ -649,6 +660,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [One untrusted certificate blocked a buffer](bugs/untrusted-node-blocks-a-buffer.md)
 - [A used ingest ID got 400 or 409, depending on the node](bugs/used-id-with-invalid-body.md)
 - [A user name matched a route of all riders](bugs/user-name-matches-a-route.md)
+- [Arrays, CSV fields and span events were built before they were counted](bugs/values-decoded-before-they-are-counted.md)
 - [An affixed ID still kept its record in four cases](bugs/variants-beyond-stored-records.md)
 - [A rider's own ID with a suffix kept their record](bugs/variants-of-an-erased-id.md)
 - [An erasure missed the veto in a partition that was added during its pass](bugs/veto-in-an-added-partition.md)
