@@ -8,7 +8,7 @@
 
 **Fix.** The files that are being parsed share a sixth of the Go memory limit, by their bytes and lines. A larger one is parsed alone, and one of about 10,000 short rows waits for none.
 
-**Result.** The same run passed, with a peak of 870 MiB of anonymous memory on that node and at most 657 MiB on the others. The budgets are still separate, so this is a measurement and no proof.
+**Result.** The same run passed twice, with peaks of 870 and 948 MiB of anonymous memory on that node and at most 736 MiB on the others. The margin is small, and the budgets are still separate, so this is no proof. A live heap of 742 MB had 147 in the chunks of segment builds, 130 in erasure files, 76 in peer messages and 67 in ingest requests.
 
 **Cost.** On a small node, large files wait for each other.
 

@@ -14,4 +14,4 @@ Release 0.4.0 listed these as known bugs or leads.
 
 ## A peak of 1.1 to 1.2 GiB under ingest
 
-It did not reproduce in memory cgroups of 1 GiB. In [the runs with several floods at once](../bugs/erasure-files-beside-other-limits.md), the two nodes that took only their share of the ingest overload, of the large batches and of the reads stayed within 710 MiB of anonymous memory. The guess is that the earlier figures come from nodes with a higher Go memory limit, where the heap may be twice the live data.
+It did not reproduce in memory cgroups of 1 GiB. In [the runs with several floods at once](../bugs/erasure-files-beside-other-limits.md), the two nodes that took only their share of the ingest overload, of the large batches and of the reads stayed within 740 MiB of anonymous memory. The guess is that the earlier figures come from nodes with a higher Go memory limit, where the heap may be twice the live data.
