@@ -852,7 +852,7 @@ components:
         node: {type: string}
         node_id: {type: string}
         partition: {type: integer, format: int64, nullable: true}
-        cause: {type: string, enum: [ledger_missing, unreachable, replaced, quarantined, disk_full, io_error, corrupt, diverged, no_leader, links_unreadable, recovering, rule_backfill, discovery, lagging, scrubbing, in_progress]}
+        cause: {type: string, enum: [ledger_missing, unreachable, replaced, quarantined, disk_full, io_error, corrupt, diverged, no_leader, links_unreadable, link_backlog, recovering, rule_backfill, discovery, lagging, scrubbing, in_progress]}
         since: {type: string, format: date-time}
         action: {type: string}
         backfill: {$ref: "#/components/schemas/BackfillProgress"}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -51,15 +52,15 @@ func (f tombstoneSpaceFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 // startWithLimitedNode starts a cluster with the erased rider r-1, and returns the free space of its query node "limited".
-func (c *restorableCluster) startWithLimitedNode() *atomic.Int64 {
+func (c *restorableCluster) startWithLimitedNode(reserveBytes config.ByteCount, addedRoles ...cluster.Role) *atomic.Int64 {
 	availableBytes := new(atomic.Int64)
 	availableBytes.Store(1 << 30)
 	for _, name := range restorableHosts {
 		c.startNode(name, cluster.AllRoles, nil, restorableHosts...)
 	}
 	c.wrapDisk = func(disk vfs.FS) vfs.FS { return tombstoneSpaceFS{disk, availableBytes} }
-	c.configure = func(options *Options) { options.Config.DiskReserve = linkTestReserveBytes }
-	c.startNode("limited", []cluster.Role{cluster.RoleQuery}, nil, restorableHosts...)
+	c.configure = func(options *Options) { options.Config.DiskReserve = reserveBytes }
+	c.startNode("limited", append(addedRoles, cluster.RoleQuery), nil, restorableHosts...)
 	c.requireIngest(c.adminToken, "user.id", "r-1", true)
 	c.eraseSubject("user.id", "r-1", "CASE-A")
 	return availableBytes
@@ -73,7 +74,7 @@ func (c *restorableCluster) sendLateLink(traceNumber int) error {
 
 func TestLateLinksLeaveTheDiskReserveToErasures(t *testing.T) {
 	runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
-		availableBytes := c.startWithLimitedNode()
+		availableBytes := c.startWithLimitedNode(linkTestReserveBytes)
 		availableBytes.Store(linkTestReserveBytes)
 		traceNumber := 0
 		for ; c.sendLateLink(traceNumber) == nil; traceNumber++ {
@@ -99,7 +100,7 @@ func TestLateLinksLeaveTheDiskReserveToErasures(t *testing.T) {
 
 func TestDiskThatAnotherWriterFillsRefusesNoLateLinkAndIsNamed(t *testing.T) {
 	runSeparateNodes(t, func(t *testing.T, c *restorableCluster) {
-		c.startWithLimitedNode().Store(0)
+		c.startWithLimitedNode(linkTestReserveBytes).Store(0)
 		erasure, err := c.fileErasure("r-2")
 		require.NoError(t, err)
 		time.Sleep(10 * time.Second)

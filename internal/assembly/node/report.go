@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"math"
 	"syscall"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/replicaset"
+	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 )
 
 // watermarkConsumer is a consumer under the epoch of the node that has no state but its watermark.
@@ -82,7 +84,12 @@ func (n *node) addTombstoneSpace(report *cluster.Report) {
 	if n.hasRole(cluster.RoleController) {
 		linkBytes *= 2 // The control database has another copy.
 	}
-	report.IsAtLinkLimit = n.linkShare.IsExhausted(linkBytes) && cluster.LinkLimitGate.IsOpen(n.agent.Map().ClusterVersion)
+	isSupported := cluster.LinkLimitGate.IsOpen(n.agent.Map().ClusterVersion)
+	report.IsAtLinkLimit = n.linkShare.IsExhausted(linkBytes) && isSupported
+	report.IsDiskCritical = isSupported && n.disk.IsCritical()
+	if limitBytes := n.disk.GetLinkBacklogLimit(); isSupported && n.controlGroup != nil && limitBytes < math.MaxInt64 {
+		report.IsLinkBacklogFull = ledger.HasMoreReplicatedLinks(n.controlGroup, limitBytes)
+	}
 	report.AddWriteError(0, n.tombstones.WriteErrors())
 	// No consumer of the node advances without its tombstones.
 	if _, err := n.tombstones.WriteErrors().GetLastingError(); err != nil {
@@ -90,6 +97,14 @@ func (n *node) addTombstoneSpace(report *cluster.Report) {
 			report.Acknowledgements[index].Cause = replicaset.ClassifyError(err)
 		}
 	}
+}
+
+// getLinkBacklogLimit is store.Config.GetLinkBacklogLimit.
+func (n *node) getLinkBacklogLimit() int64 {
+	if n.agent.IsLinkBacklogFull() {
+		return -1
+	}
+	return n.disk.GetLinkBacklogLimit()
 }
 
 // reportWatermarks asks for an early heartbeat when a watermark may have risen

@@ -101,6 +101,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 		IndexKey: datadir.DeriveIndexKey(clusterKey), MinLocatorSegmentCount: n.MinLocatorSegmentCount, IsRegrouping: n.Config.RegroupInterval > 0,
 		MaxRedoFileCount: n.MaxRedoFileCount, LinkHorizon: n.getLinkHorizon, Links: &linkLedger{Client: n.erasures, layouts: n.layouts, horizon: n.getLinkHorizon},
 		ExpiryLookup: finder.NewExpiryLookup(), MaxExpiryDelay: n.getMaxExpiryDelay, IsPaced: platform.GetCoreCount() == 1, CanRewrite: n.disk.CanRewrite,
+		CanBackfill: n.disk.CanBackfill, GetLinkBacklogLimit: n.getLinkBacklogLimit,
 	})
 	n.onClose(n.stores.Close)
 	if err := n.startReplicas(); err != nil {

@@ -74,7 +74,7 @@ type Acknowledgement struct {
 	// has applied the ledger through it, so an erasure that Watermark covers does not wait for the discovery of those.
 	ScrubbedSequence logpos.Sequence `json:"scrubbed_sequence,omitzero" gate:"the scrubbed sequence of a consumer"`
 	// Cause says what holds Watermark back, if the consumer knows: one of
-	// no_leader, lagging, scrubbing, disk_full, corrupt and io_error.
+	// no_leader, lagging, scrubbing, link_backlog, disk_full, corrupt and io_error.
 	Cause string `json:"cause,omitempty"`
 	// SweepStepCount rises while the consumer scrubs the files that hold Watermark back.
 	SweepStepCount uint64 `json:"sweep_step_count,omitempty"`
@@ -180,7 +180,7 @@ func (r *Report) AddWriteError(epoch Epoch, tracker *diskspace.ErrorTracker) {
 	}
 }
 
-// LinkLimitGate covers Report.IsAtLinkLimit, and the refusal of late links that it causes.
+// LinkLimitGate covers Report.IsAtLinkLimit, IsDiskCritical and IsLinkBacklogFull, and what they refuse or delay.
 var LinkLimitGate = version.NewGate("the disk limit of link tombstones", 3)
 
 // ScrubbedSequenceGate covers Acknowledgement.ScrubbedSequence.
@@ -224,6 +224,10 @@ type Report struct {
 	WriteErrors []WriteError `json:"write_errors,omitempty"`
 	// IsAtLinkLimit is set while link tombstones have used their share of the disk reserve.
 	IsAtLinkLimit bool `json:"is_at_link_limit,omitzero" gate:"the disk limit of link tombstones"`
+	// IsDiskCritical is diskspace.Monitor.IsCritical. The discovery of large erasures then waits.
+	IsDiskCritical bool `json:"is_disk_critical,omitzero" gate:"the disk limit of link tombstones"`
+	// IsLinkBacklogFull is set by a controller while the derived links in its ledger exceed diskspace.Monitor.GetLinkBacklogLimit.
+	IsLinkBacklogFull bool `json:"is_link_backlog_full,omitzero" gate:"the disk limit of link tombstones"`
 	// StalledLinks lists the peers to which the connections of the node fail, also those that are down.
 	StalledLinks []StalledLink `json:"stalled_links,omitzero" gate:"a stalled link"`
 	// IngestRefusal, unless empty, is why the node has no room for a batch.

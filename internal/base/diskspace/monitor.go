@@ -20,6 +20,12 @@ const (
 	// bounds that, because a large filesystem may be shared with other programs.
 	marginDivisor  = 50
 	maxMarginBytes = 16 << 30
+	// A disk is critical with this share of its reserve left, at most maxCriticalBytes.
+	criticalDivisor  = 4
+	maxCriticalBytes = 256 << 20
+	// A backfill leaves this share of the reserve free. Derived links may use as much, at most maxLinkBacklogBytes.
+	smallShareDivisor   = 16
+	maxLinkBacklogBytes = 16 << 20
 )
 
 // ComputeSpareBytes returns what a disk can take before it is nearly full. freeBytes and capacityBytes exclude the reserve.
@@ -80,6 +86,24 @@ func (m *Monitor) SpareBytes() int64 {
 // CanRewrite reports whether a temporary copy of sizeBytes leaves half of the reserve free.
 func (m *Monitor) CanRewrite(sizeBytes int64) bool {
 	return m.AvailableBytes()-sizeBytes >= m.ReserveBytes()/2
+}
+
+// CanBackfill is CanRewrite for a copy that erasures wait for, which may use most of the reserve.
+func (m *Monitor) CanBackfill(sizeBytes int64) bool {
+	return m.AvailableBytes()-sizeBytes >= m.ReserveBytes()/smallShareDivisor
+}
+
+// GetLinkBacklogLimit returns how many bytes of derived links the stores, and also the control database, may hold.
+func (m *Monitor) GetLinkBacklogLimit() int64 {
+	if !m.IsLow() {
+		return math.MaxInt64
+	}
+	return min(m.ReserveBytes()/smallShareDivisor, maxLinkBacklogBytes)
+}
+
+// IsCritical reports whether the logs and databases need the remaining space, so that large erasures must wait.
+func (m *Monitor) IsCritical() bool {
+	return m.AvailableBytes() < min(m.ReserveBytes()/criticalDivisor, maxCriticalBytes)
 }
 
 // IsLow reports whether the free space is below the reserve.

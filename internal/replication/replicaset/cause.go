@@ -16,6 +16,8 @@ const (
 	CauseCorrupt   = "corrupt"
 	CauseDiverged  = "diverged"
 	CauseIOError   = "io_error"
+
+	CauseLinkBacklog = "link_backlog"
 )
 
 // ClassifyError returns the cause that a disk error stands for.
@@ -32,6 +34,8 @@ func ExplainStore(storeStatus store.SetStatus, isScrubbing bool, inputCause stri
 	switch {
 	case storeStatus.CorruptRangeCount > 0:
 		return CauseCorrupt
+	case errors.Is(storeStatus.Err, store.ErrLinkBacklogFull) && !errors.Is(storeStatus.Err, syscall.ENOSPC):
+		return CauseLinkBacklog
 	case storeStatus.Err != nil:
 		return ClassifyError(storeStatus.Err)
 	case isScrubbing:

@@ -39,7 +39,7 @@ func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, 
 	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime), LayoutVersion: current.layout.Version, RecoveredMapVersion: current.RecoveredMapVersion}
 	response.ShedsConnections = l.liveness.mustShedConnections(from)
 	if l.linkLimits.recordReport(from, request.Report, len(current.clusterMap.Nodes)); cluster.LinkLimitGate.IsOpen(current.ClusterVersion) {
-		response.NodeAtLinkLimit = l.linkLimits.findNode()
+		response.NodeAtLinkLimit, response.IsLinkBacklogFull = l.linkLimits.atLimit.findNode(), l.linkLimits.withFullBacklog.findNode() != 0
 	}
 	if l.config.LedgerHead != nil {
 		response.LedgerHead = l.config.LedgerHead()

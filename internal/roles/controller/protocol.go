@@ -191,6 +191,8 @@ type HeartbeatResponse struct {
 	ShedsConnections bool `json:"sheds_connections,omitempty"`
 	// NodeAtLinkLimit, unless 0, reports cluster.Report.IsAtLinkLimit. Partition leaders then refuse late links.
 	NodeAtLinkLimit cluster.NodeID `json:"node_at_link_limit,omitzero" gate:"the disk limit of link tombstones"`
+	// IsLinkBacklogFull is set while a controller reports it. Stores then defer the removals that need a derived link.
+	IsLinkBacklogFull bool `json:"is_link_backlog_full,omitzero" gate:"the disk limit of link tombstones"`
 	// Uptime is the uptime of the cluster; see package clusterclock. It is 0 while the node lacks the current settings.
 	Uptime time.Duration `json:"uptime"`
 	// RevocationVersion changes with each revocation of a token.

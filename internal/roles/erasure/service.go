@@ -74,6 +74,9 @@ func (s *Service) handleFile(ctx context.Context, _ cluster.NodeID, request *led
 	if len(s.Controller.Map().Partitions) == 0 {
 		return nil, status.Errorf(status.Unavailable, "the cluster has no partitions yet: it is waiting for nodes to join")
 	}
+	if err := s.owners.CheckFilingSpace(len(request.Filings)); err != nil {
+		return &fileResponse{RetryReason: err.Error()}, nil
+	}
 	if err := s.Sequencer.EnsureUpgraded(ctx); err != nil {
 		return nil, err
 	}

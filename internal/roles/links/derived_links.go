@@ -68,6 +68,9 @@ func (s *evidenceStore) handleResolveDerivedLinks(ctx context.Context, _ cluster
 	if err := record.DecodeBatch(&markers, request.Rows); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "decode the derived links: %v", err)
 	}
+	if err := s.checkCallSpace(len(markers.Rows)); err != nil {
+		return nil, err
+	}
 	if err := s.Sequencer.WaitUntilCurrent(ctx); err != nil {
 		return nil, err
 	}

@@ -52,6 +52,8 @@ type discoverer struct {
 	nextPassAt, nextScanAt time.Time
 	// scannedAt is the uptime at the start of the last complete pass, or of the term.
 	scannedAt time.Duration
+	// refusedLinkCount is that with which the last pass has failed checkLinkSpace, or 0.
+	refusedLinkCount int
 	// dueExpiry is nil unless link entries are due to expire.
 	dueExpiry *linkExpiry
 }
@@ -183,17 +185,26 @@ func selectPassRange(reader control.Reader, after logpos.Sequence, maxTombstoneC
 // runPass appends the link entries for request, which covers tombstoneCount tombstones, and schedules the next pass.
 func (d *discoverer) runPass(ctx context.Context, request discovery.Request, tombstoneCount int) (err error) {
 	startedAt, uptime, linkCount := time.Now(), d.config.Clock.GetUptime(), 0
+	// Each repetition would otherwise append its first links. Expiry, which frees space, continues.
+	if err := d.checkLinkSpace(d.refusedLinkCount); err != nil {
+		return errors.Join(err, d.deleteExpiredRetainedLinks(ctx))
+	}
+	d.refusedLinkCount = 0
 	request.Commit = func(ctx context.Context, found discovery.Findings) (logpos.Sequence, error) {
 		if err := d.retainDeferredLinks(ctx, found.Deferred, d.Ledger.Head()); err != nil {
 			return 0, err
 		}
 		for links := range slices.Chunk(found.Links, ledger.MaxCommandLinkCount) {
+			linkCount += len(links)
+			if err := d.checkLinkSpace(linkCount); err != nil {
+				d.refusedLinkCount = linkCount
+				return 0, err
+			}
 			if err := d.proposeLinks(ctx, links, &ledger.AppendLinksRequest{Batch: ledger.LinkBatch{After: request.After, OldestPending: found.OldestPending}}); err != nil {
 				return 0, err
 			}
 			d.recordProgress()
 		}
-		linkCount += len(found.Links)
 		return d.Ledger.Head(), nil
 	}
 	if request.KeyGroups, err = ledger.ReadKeyGroups(d.Group); err != nil {

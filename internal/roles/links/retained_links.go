@@ -38,6 +38,9 @@ func (s *evidenceStore) handleRetainLinks(ctx context.Context, _ cluster.NodeID,
 	if err := record.DecodeBatch(&batch, request.Rows); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "decode the retained links: %v", err)
 	}
+	if err := s.checkCallSpace(len(batch.Rows)); err != nil {
+		return nil, err
+	}
 	entries, err := s.encodeMissingLinks(ctx, batch.Rows)
 	if err != nil {
 		return nil, status.Errorf(status.Unavailable, "read the link rows of retained links: %v", err)
@@ -125,6 +128,11 @@ func (d *discoverer) resolveRetainedLinks(ctx context.Context, request discovery
 		return err
 	}
 	return d.proposeRetainedDeletions(ctx, entries)
+}
+
+// deleteExpiredRetainedLinks is resolveRetainedLinks without erasures.
+func (d *discoverer) deleteExpiredRetainedLinks(ctx context.Context) error {
+	return d.resolveRetainedLinks(ctx, discovery.Request{})
 }
 
 // appendErasedEntries appends the result of ledger.RetainedLink.EncodeEntry for each of links.

@@ -99,6 +99,7 @@ type Agent struct {
 	reportSoon, reportNow chan struct{}
 	isQuarantineRequested atomic.Bool
 	nodeAtLinkLimit       atomic.Uint64
+	isLinkBacklogFull     atomic.Bool
 	shedsConnections      atomic.Bool
 
 	// recoveredMapVersion is that of the last heartbeat response. It is set before clusterMap.

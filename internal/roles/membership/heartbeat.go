@@ -117,6 +117,9 @@ func (a *Agent) MustShedConnections() bool { return a.shedsConnections.Load() }
 // GetNodeAtLinkLimit returns controller.HeartbeatResponse.NodeAtLinkLimit of the last heartbeat.
 func (a *Agent) GetNodeAtLinkLimit() cluster.NodeID { return cluster.NodeID(a.nodeAtLinkLimit.Load()) }
 
+// IsLinkBacklogFull returns controller.HeartbeatResponse.IsLinkBacklogFull of the last heartbeat.
+func (a *Agent) IsLinkBacklogFull() bool { return a.isLinkBacklogFull.Load() }
+
 // ReportSoon asks for an early heartbeat. It never blocks.
 func (a *Agent) ReportSoon() {
 	select {
@@ -192,6 +195,7 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 	}
 	a.recoveredMapVersion.Store(response.RecoveredMapVersion)
 	a.nodeAtLinkLimit.Store(uint64(response.NodeAtLinkLimit))
+	a.isLinkBacklogFull.Store(response.IsLinkBacklogFull)
 	a.applyHints(response.Hints)
 	a.config.Layouts.Announce(response.LayoutVersion)
 	if response.RevocationVersion != a.revocationVersion {

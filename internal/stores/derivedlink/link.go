@@ -84,7 +84,8 @@ func (d *derivedLink) areMergedOwnersRemoved(view *tombstone.View, links []tombs
 
 // AddErasedRecord queues the links of row, which view erases, to the erased subjects for which it may have no link row.
 // findUnstoredOwners, unless nil, returns the owners of a trace in the link rows that no segment has yet.
-func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row, findUnstoredOwners func(record.TraceDigest) []record.Owner) error {
+// With isDeferrable it returns ErrBacklogFull instead of adding to a full Backlog, and row must then stay.
+func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row, findUnstoredOwners func(record.TraceDigest) []record.Owner, isDeferrable bool) error {
 	if !row.CanLink() || len(row.NamedSubjects()) == 0 || q.config.Committer.Ledger == nil {
 		return nil
 	}
@@ -117,11 +118,11 @@ func (q *Queue) AddErasedRecord(view *tombstone.View, row *record.Row, findUnsto
 		if derived.isInLinkShard, err = isResolvedByRound(view, row, derived.trace, owner); err != nil {
 			return err
 		}
-		if err := q.enqueueUnlessCommitted(derived, erasureScope{firstErasure, view.Stamp().Rules}); err != nil {
+		if err := q.enqueueUnlessCommitted(derived, erasureScope{firstErasure, view.Stamp().Rules}, isDeferrable); err != nil {
 			return err
 		}
 	}
-	return q.addRetainedLinks(view, row, derived, named, listEvidence)
+	return q.addRetainedLinks(view, row, derived, named, listEvidence, isDeferrable)
 }
 
 // findFirstErasure returns the earliest erasure of one of named, or 0.
@@ -157,8 +158,8 @@ func isResolvedByRound(view *tombstone.View, row *record.Row, trace record.Trace
 }
 
 // AddEditedLinkRow queues the pending markers that view has added to the link row, which had storedOwners.
-// Each replaces an erased subject that discovery has not found in the copy that it has read.
-func (q *Queue) AddEditedLinkRow(view *tombstone.View, row *record.Row, storedOwners []record.Owner) error {
+// Each replaces an erased subject that discovery has not found in the copy that it has read. isDeferrable is that of AddErasedRecord.
+func (q *Queue) AddEditedLinkRow(view *tombstone.View, row *record.Row, storedOwners []record.Owner, isDeferrable bool) error {
 	for _, owner := range row.Owners {
 		if link.GetKind(owner) != link.Pending || slices.Contains(storedOwners, owner) || q.config.Committer.Ledger == nil {
 			continue
@@ -168,17 +169,22 @@ func (q *Queue) AddEditedLinkRow(view *tombstone.View, row *record.Row, storedOw
 			return link.GetKind(stored) != link.Subject && link.GetKind(stored) != link.Shared
 		})
 		derived.afterRound, derived.throughRound = view.GetRounds()
-		if err := q.enqueueUnlessCommitted(derived, erasureScope{}); err != nil {
+		if err := q.enqueueUnlessCommitted(derived, erasureScope{}, isDeferrable); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (q *Queue) enqueueUnlessCommitted(derived derivedLink, scope erasureScope) error {
-	isCommitted, err := derived.isCommitted(q.config.Committer.Tombstones.View())
-	if err == nil && !isCommitted {
-		q.enqueueLink(derived, scope)
+func (q *Queue) enqueueUnlessCommitted(derived derivedLink, scope erasureScope, isDeferrable bool) error {
+	if isCommitted, err := derived.isCommitted(q.config.Committer.Tombstones.View()); isCommitted || err != nil {
+		return err
 	}
-	return err
+	if isDeferrable {
+		if err := q.config.Backlog.CheckSpace(); err != nil {
+			return err
+		}
+	}
+	q.enqueueLink(derived, scope)
+	return nil
 }

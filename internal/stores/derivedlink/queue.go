@@ -41,11 +41,14 @@ type linkGroup struct {
 	isReplicated, isDelegated bool
 	// lacksProtection is set until closeGroups has passed links to addStoredProtection. Queue.mutex guards it.
 	lacksProtection bool
+	// sizeBytes is charged to the Backlog. Queue.mutex guards it.
+	sizeBytes int64
 }
 
 // QueueConfig holds the parameters of a Queue.
 type QueueConfig struct {
 	Committer *Committer
+	Backlog   *Backlog
 	Directory *storedir.Directory
 	// IsSpill makes the queue replicate its links also while the rules have never changed.
 	IsSpill bool
@@ -88,9 +91,13 @@ func (q *Queue) LoadFile(name string) {
 	if _, err := fmt.Sscanf(name, fileNameFormat, &number); err != nil {
 		return
 	}
+	info, err := q.config.Directory.Env.FS.Stat(q.config.Directory.JoinPath(name))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.addGroupLocked(number)
+	// CommitOldest reports an unreadable file.
+	if group := q.addGroupLocked(number); err == nil {
+		q.chargeLocked(group, info.Size())
+	}
 }
 
 // LimitWatermark returns how much of scrubbed, the watermark of the files of the set, the set may acknowledge.
@@ -149,6 +156,7 @@ func (q *Queue) enqueueLink(derived derivedLink, scope erasureScope) {
 	// The records of a trace are adjacent in each of the files that are scrubbed at once.
 	if links := q.openGroup.links; !slices.ContainsFunc(links[max(len(links)-recentLinkCount, 0):], derived.equals) {
 		q.openGroup.links = append(links, derived)
+		q.chargeLocked(q.openGroup, storedLinkBytes)
 	}
 }
 
@@ -254,6 +262,7 @@ func (q *Queue) deleteGroups(groups []*linkGroup) error {
 		return err
 	}
 	q.mutex.Lock()
+	q.releaseLocked(groups)
 	q.groups = q.groups[len(groups):]
 	q.mutex.Unlock()
 	q.config.OnGroupsDeleted()

@@ -16,7 +16,7 @@ import (
 var retainedMarker = link.NewPendingMarker(link.PersonKey, 0)
 
 // addRetainedLinks queues derived for the subjects among named that are not erased, unless a round has stored their links.
-func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived derivedLink, named []record.Owner, listEvidence func() ([]record.Owner, error)) error {
+func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived derivedLink, named []record.Owner, listEvidence func() ([]record.Owner, error), isDeferrable bool) error {
 	if view.Stamp().Rules == 0 {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (q *Queue) addRetainedLinks(view *tombstone.View, row *record.Row, derived 
 			if derived.named, err = listEvidence(); err != nil {
 				return err
 			}
-			return q.enqueueUnlessCommitted(derived, erasureScope{})
+			return q.enqueueUnlessCommitted(derived, erasureScope{}, isDeferrable)
 		}
 	}
 	return nil
@@ -125,7 +125,7 @@ func splitRetainedLinks(view *tombstone.View, links []derivedLink) (rows []recor
 // AddExpiringTrace queues the links of trace to named, the subjects of its records that are about to expire.
 // None of those is later than arrival. The ledger gets the links only if QueueConfig.SelectLinkedTraces returns trace.
 func (q *Queue) AddExpiringTrace(trace record.TraceDigest, named []record.Owner, arrival time.Duration) error {
-	return q.enqueueUnlessCommitted(derivedLink{trace: trace, marker: retainedMarker, named: named, expiredArrival: max(arrival, 1)}, erasureScope{})
+	return q.enqueueUnlessCommitted(derivedLink{trace: trace, marker: retainedMarker, named: named, expiredArrival: max(arrival, 1)}, erasureScope{}, false)
 }
 
 // removeNeedlessLinks returns links without those of expired records whose traces have no linked record. After an error it returns links.

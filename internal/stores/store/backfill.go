@@ -3,8 +3,10 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -94,8 +96,13 @@ func (b *backfiller) chooseEntriesLocked() (entries []*entry) {
 
 // runBackfill brings one batch of segments to the current rules.
 func (b *backfiller) runBackfill(ctx context.Context) (time.Duration, error) {
-	if b.set.Status().IntactScrubbed.Rules >= b.set.manager.tombstones.View().Stamp().Rules {
+	rules, view := b.set.Status().IntactScrubbed.Rules, b.set.manager.tombstones.View()
+	if rules >= view.Stamp().Rules {
 		return never, nil
+	}
+	// The search of derived links waits for the scan of the upgrade.
+	if err := b.set.manager.linkBacklog.CheckSpace(); err != nil && rules >= view.Matcher().GetTraceUpgradeVersion() {
+		return never, err
 	}
 	if err := b.set.manager.backfillSlots.Acquire(ctx, 1); err != nil {
 		return never, err
@@ -226,6 +233,12 @@ func (b *backfiller) patchEntries(ctx context.Context, entries []*entry, changes
 
 // rewriteEntry replaces the pinned entry e with a segment that is clustered and indexed under the current rules.
 func (b *backfiller) rewriteEntry(ctx context.Context, e *entry) error {
+	manager, sizeBytes := b.set.manager, e.file.Header().SizeBytes
+	mergingBytes := manager.mergingBytes.Add(sizeBytes)
+	defer manager.mergingBytes.Add(-sizeBytes)
+	if manager.config.CanBackfill != nil && !manager.config.CanBackfill(mergingBytes) {
+		return fmt.Errorf("the remaining disk reserve is kept for the logs, not for the backfill of a segment of %d bytes: %w", sizeBytes, syscall.ENOSPC)
+	}
 	return e.chain.rewriteRows(ctx, []*entry{e}, operationBackfill, e.file.Header().Metadata, nil)
 }
 

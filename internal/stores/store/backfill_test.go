@@ -235,6 +235,6 @@ func TestRemovalOfASegmentInUseIsNoError(t *testing.T) {
 		f.scrubber.lock.Release(1)
 		synctest.Wait()
 		require.NoError(t, f.Status().Err)
-		require.NoError(t, f.scrubber.sweep(t.Context(), snapshot.entries, f.ledger.set.View()))
+		require.NoError(t, f.scrubber.sweep(t.Context(), snapshot.entries, f.ledger.set.View(), &f.removals))
 	})
 }

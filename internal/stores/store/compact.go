@@ -46,7 +46,7 @@ func (c *compactor) runCompaction(ctx context.Context) (time.Duration, error) {
 	manager := c.store.manager
 	mergingBytes := manager.mergingBytes.Add(inputBytes)
 	defer manager.mergingBytes.Add(-inputBytes)
-	if manager.config.CanRewrite != nil && !manager.config.CanRewrite(mergingBytes) {
+	if manager.config.CanRewrite != nil && !manager.config.CanRewrite(mergingBytes) || manager.linkBacklog.CheckSpace() != nil {
 		return retryDelay, nil
 	}
 	// Erasures can wait for the backfill of the inputs, so it must not wait for their merge.

@@ -11,6 +11,9 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
+// ErrLinkBacklogFull is in SetStatus.Err while a sweep or a backfill waits for the link tombstones of earlier derived links.
+var ErrLinkBacklogFull = derivedlink.ErrBacklogFull
+
 // ReplicatedLinkBatch is a copy of derived links in the ledger.
 type ReplicatedLinkBatch = derivedlink.ReplicatedBatch
 
@@ -62,7 +65,7 @@ func (s *Set) deriveLinksOfOwners(view *tombstone.View, row record.Row) error {
 			row.Owners = append(row.Owners, link.NewPendingMarker(owner.Key, sequence))
 		}
 	}
-	return s.derivedLinks.AddEditedLinkRow(view, &row, storedOwners)
+	return s.derivedLinks.AddEditedLinkRow(view, &row, storedOwners, false)
 }
 
 // StoreDerivedLinks must precede each write that makes the removal of a record durable.

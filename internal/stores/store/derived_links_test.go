@@ -96,7 +96,7 @@ func TestDerivedLinkHoldsTheEarliestErasureThatItsRecordNames(t *testing.T) {
 		discovered := tombstone.Link{Sequence: 4, Erasure: 2, Owner: record.Owner{Digest: first}, Trace: view.Digester().DigestTrace(&row.TraceID)}
 		require.NoError(t, f.ledger.set.Apply(tombstone.Delta{After: 3, Through: 4, Links: []tombstone.Link{discovered}}))
 		view.Matcher().SetSubjects(&row)
-		require.NoError(t, f.derivedLinks.AddErasedRecord(view, &row, nil))
+		require.NoError(t, f.derivedLinks.AddErasedRecord(view, &row, nil, false))
 		if acknowledged := f.Acknowledge(watermark.Unbounded); acknowledged.Sequence != 1 {
 			t.Errorf("the watermark is %v, expected the sequence 1", acknowledged)
 		}

@@ -59,7 +59,9 @@ type Config struct {
 	LinkHorizon settings.Duration
 	// Links, unless nil, gets the links of erased records that may have no link row.
 	Links derivedlink.Ledger
-	// ExpiryLookup, unless nil, extends that to expiring records, which may stay for MaxExpiryDelay longer.
+	// GetLinkBacklogLimit is derivedlink.Backlog.GetLimitBytes.
+	GetLinkBacklogLimit func() int64
+	// ExpiryLookup, unless nil, extends Links to expiring records, which may stay for MaxExpiryDelay longer.
 	ExpiryLookup   ExpiryLookup
 	MaxExpiryDelay settings.Duration
 	// IdleMergeDelay is the time without a new segment after which the newest
@@ -81,6 +83,8 @@ type Config struct {
 	MaxBackfillGrowthPercent int64
 	// CanRewrite, unless nil, is that of diskspace.Monitor. A merge of a Store waits until it accepts the inputs of all such merges.
 	CanRewrite func(sizeBytes int64) bool
+	// CanBackfill, unless nil, is that of diskspace.Monitor. A backfill rewrites no segment until it accepts the inputs of all rewrites.
+	CanBackfill func(sizeBytes int64) bool
 	// IsPaced spreads the build and the transfer of each fresh segment over time. A node with one core sets it.
 	IsPaced bool
 	// IsRegrouping is set if rounds are expected to take the rows of each built segment before it is merged.
@@ -127,7 +131,7 @@ func (c Config) withDefaults() Config {
 
 // Manager holds what the stores of one node share: budgets, caches and metrics.
 type Manager struct {
-	// mergingBytes is the size of the inputs of the merges in progress.
+	// mergingBytes is the size of the inputs of the merges and rewrites in progress.
 	mergingBytes  atomic.Int64
 	env           platform.Env
 	tombstones    *tombstone.Set
@@ -137,6 +141,7 @@ type Manager struct {
 	fingerprints  tombstoneListCache
 	metrics       metrics
 	linkCommitter *derivedlink.Committer
+	linkBacklog   derivedlink.Backlog
 	descriptors   *descriptorCache
 	mergeSlots    *semaphore.Weighted
 	backfillSlots *semaphore.Weighted
@@ -179,6 +184,7 @@ func NewManager(env platform.Env, tombstones *tombstone.Set, config Config) *Man
 		fingerprints:  tombstoneListCache{maxCount: maxListedTombstoneCount, buildLock: platform.NewSemaphore(1)},
 		metrics:       newMetrics(env.Metrics, env.Phases),
 		linkCommitter: &derivedlink.Committer{Ledger: config.Links, Tombstones: tombstones},
+		linkBacklog:   derivedlink.Backlog{GetLimitBytes: config.GetLinkBacklogLimit},
 		descriptors:   &descriptorCache{filesystem: env.FS, maxCount: config.MaxOpenFileCount},
 		mergeSlots:    semaphore.NewWeighted(int64(config.MergeConcurrency)),
 		backfillSlots: semaphore.NewWeighted(int64(config.MergeConcurrency)),

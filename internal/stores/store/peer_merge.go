@@ -124,7 +124,7 @@ func (c *Chain) receiveMerge(ctx context.Context, offsets Range, open OpenStream
 		c.set.mutex.Unlock()
 		view, err := c.set.waitForStamp(transferCtx, stamp)
 		if err == nil {
-			err = c.set.scrubber.sweep(ctx, inputs, view)
+			err = c.set.scrubber.sweep(ctx, inputs, view, &c.set.removals)
 		}
 		if err := errors.Join(err, checkRowCounts(d, inputs)); err != nil {
 			return err

@@ -14,8 +14,9 @@ import (
 // an owner there that a later round would not give it, so it is removed only if that round commits.
 type removalRecorder struct {
 	set *Set
-	// findUnstoredOwners is the parameter of derivedlink.Queue.AddErasedRecord.
+	// These are the parameters of derivedlink.Queue.AddErasedRecord.
 	findUnstoredOwners func(record.TraceDigest) []record.Owner
+	isDeferrable       bool
 }
 
 // findAttempt returns the round of offsets if that is an uncommitted one of a shard, or 0.
@@ -63,7 +64,7 @@ func (r *removalRecorder) checkRemoval(view *tombstone.View, row *record.Row, at
 	storedOwners := row.Owners
 	sequence, err := findErasure(view, row)
 	if err == nil && row.Signal == record.Links {
-		return false, r.set.derivedLinks.AddEditedLinkRow(view, row, storedOwners)
+		return false, r.set.derivedLinks.AddEditedLinkRow(view, row, storedOwners, r.isDeferrable)
 	}
 	if sequence == 0 || err != nil {
 		return false, err

@@ -35,12 +35,12 @@ func resolveStoredTraceID(view *tombstone.View, row *record.Row) [16]byte {
 func (r *removalRecorder) addDerivedLinks(view *tombstone.View, row *record.Row) error {
 	traceID := resolveStoredTraceID(view, row)
 	if traceID == row.TraceID {
-		return r.set.derivedLinks.AddErasedRecord(view, row, r.findUnstoredOwners)
+		return r.set.derivedLinks.AddErasedRecord(view, row, r.findUnstoredOwners, r.isDeferrable)
 	}
 	// No round has stored a link of row to that trace, and its Owners would claim so.
 	moved := *row
 	moved.TraceID, moved.Owners = traceID, nil
-	return r.set.derivedLinks.AddErasedRecord(view, &moved, r.findUnstoredOwners)
+	return r.set.derivedLinks.AddErasedRecord(view, &moved, r.findUnstoredOwners, r.isDeferrable)
 }
 
 // FindUnresolvedSegments reports whether a segment after offset may have a record that the scan of the upgrade

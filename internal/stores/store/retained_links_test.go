@@ -88,7 +88,7 @@ func TestRecordOfAReleasedOwnerKeepsTheLinksOfItsOtherSubjects(t *testing.T) {
 				// One sweep takes the release and the erasure, so the record still has its owner.
 				view := f.ledger.set.View()
 				view.Matcher().SetSubjects(&row)
-				require.NoError(t, f.derivedLinks.AddErasedRecord(view, &row, nil))
+				require.NoError(t, f.derivedLinks.AddErasedRecord(view, &row, nil, false))
 				waitForBackgroundWork()
 				if count := committed.retainedCount.Load(); count != expectedCount {
 					t.Errorf("the ledger has retained %d links, expected %d", count, expectedCount)

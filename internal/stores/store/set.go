@@ -135,7 +135,7 @@ func (m *Manager) newSet(directory string, options SetOptions) *Set {
 		verifier: verifier{set: s},
 		removals: removalRecorder{set: s},
 		derivedLinks: derivedlink.NewQueue(derivedlink.QueueConfig{
-			Committer: m.linkCommitter, Directory: s.directory, IsSpill: options.isSpill, ScanLinkRows: s.scanPartitionLinks, SelectLinkedTraces: s.selectLinkedTraces,
+			Committer: m.linkCommitter, Backlog: &m.linkBacklog, Directory: s.directory, IsSpill: options.isSpill, ScanLinkRows: s.scanPartitionLinks, SelectLinkedTraces: s.selectLinkedTraces,
 			OnGroupAdded: s.wakeup.Notify, OnGroupsDeleted: m.changed.Notify,
 		}),
 		tasks: taskRunner{set: s},
@@ -160,6 +160,7 @@ func (s *Set) Close() error {
 	defer close(s.closed)
 	s.cancel()
 	s.operations.Wait()
+	s.derivedLinks.Close()
 	s.manager.mutex.Lock()
 	delete(s.manager.sets, s)
 	s.manager.mutex.Unlock()

@@ -37,6 +37,8 @@ type sweepProgress struct {
 	pause sweepPause
 	// weight is that of the next sweep, unless it is below minSweepWeight.
 	weight int
+	// deferredStamp is that of the tombstones at the start of the last sweep, if that has ended with ErrLinkBacklogFull.
+	deferredStamp watermark.Stamp
 	// stepCount is the result of CountSweepSteps. Every sweep adds to it.
 	stepCount atomic.Uint64
 }
@@ -66,6 +68,10 @@ func (s *scrubber) findSweptSequenceLocked(view *tombstone.View) logpos.Sequence
 // runSweep scrubs every file against the oldest ledger entries that one of them lacks.
 func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 	progress, start, wallStart := &s.sweeps, time.Now(), s.set.env.Now()
+	stamp := s.set.manager.tombstones.View().Stamp()
+	if err := s.set.manager.linkBacklog.CheckSpace(); err != nil && stamp.Sequence > 0 && stamp == progress.deferredStamp && !s.set.Status().Scrubbed.Covers(stamp) {
+		return never, err
+	}
 	// Once a list of the unswept link tombstones overflows, each read examines every row.
 	isPaused := progress.pause.getDelay(&s.set.manager.addedRows) > 0 &&
 		s.set.manager.tombstones.View().CountLinksAfter(progress.view.Stamp().Sequence) < maxListedTombstoneCount/2
@@ -93,7 +99,11 @@ func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 	}
 	pinLocked(entries)
 	s.set.mutex.Unlock()
-	err := s.sweep(ctx, entries, view)
+	// Transfers and rounds free space, and discovery can need them, so only this sweep waits for a backlog of derived links.
+	err := s.sweep(ctx, entries, view, &removalRecorder{set: s.set, isDeferrable: true})
+	if progress.deferredStamp = (watermark.Stamp{}); errors.Is(err, ErrLinkBacklogFull) {
+		progress.deferredStamp = stamp
+	}
 	s.set.unpin(entries)
 	delay, locatorErr := s.set.locator.scrubRemovedMembers(ctx, view)
 	err = errors.Join(err, locatorErr)
@@ -137,7 +147,7 @@ func (s *scrubber) scrubEntry(ctx context.Context, e *entry, minimum watermark.S
 	defer end()
 	view, err := s.set.waitForStamp(ctx, minimum)
 	if err == nil {
-		err = s.sweep(ctx, []*entry{e}, limitSweep(view, minimum.Sequence, minSweepWeight))
+		err = s.sweep(ctx, []*entry{e}, limitSweep(view, minimum.Sequence, minSweepWeight), &s.set.removals)
 	}
 	stamp, _ := s.set.getEntryState(e)
 	if err == nil && !stamp.Covers(minimum) {
@@ -153,11 +163,11 @@ func (s *scrubber) scrubEntry(ctx context.Context, e *entry, minimum watermark.S
 // It releases scrubber.lock after each redo batch, so sweeps of one file can interleave. That
 // is safe: a patch is planned on the current content, and only a backfill adds candidate
 // pages, which it scrubs to a view that is at least as new.
-func (s *scrubber) sweep(ctx context.Context, entries []*entry, view *tombstone.View) error {
+func (s *scrubber) sweep(ctx context.Context, entries []*entry, view *tombstone.View, removals *removalRecorder) error {
 	if len(entries) > 0 {
 		defer s.set.manager.metrics.addBusyTime(operationScrub, time.Now())
 	}
-	scrubs, unaffected, err := s.listScrubs(entries, view)
+	scrubs, unaffected, err := s.listScrubs(entries, view, removals)
 	if err != nil {
 		return err
 	}
@@ -184,7 +194,7 @@ func (s *scrubber) sweep(ctx context.Context, entries []*entry, view *tombstone.
 
 // listScrubs returns a scrub for each of entries that needs a sweep to view. Those in
 // unaffected are known to have no candidate, so their files need not be read.
-func (s *scrubber) listScrubs(entries []*entry, view *tombstone.View) (scrubs, unaffected []*fileScrub, err error) {
+func (s *scrubber) listScrubs(entries []*entry, view *tombstone.View, removals *removalRecorder) (scrubs, unaffected []*fileScrub, err error) {
 	bySequence := map[logpos.Sequence][]*entry{}
 	s.set.mutex.Lock()
 	for _, e := range entries {
@@ -205,7 +215,7 @@ func (s *scrubber) listScrubs(entries []*entry, view *tombstone.View) (scrubs, u
 			return nil, nil, err
 		}
 		for _, e := range bySequence[sequence] {
-			erased := s.set.removals.trackRemovals(s.set.limitView(view.LimitToStoredRecords(sequence), e.offsets), filter.narrowPredicate(e, scope.getEntryPredicate(e)), e.chain.findAttempt(e.offsets))
+			erased := removals.trackRemovals(s.set.limitView(view.LimitToStoredRecords(sequence), e.offsets), filter.narrowPredicate(e, scope.getEntryPredicate(e)), e.chain.findAttempt(e.offsets))
 			f := &fileScrub{entry: e, erased: erased, stamp: watermark.Stamp{Sequence: view.Stamp().Sequence}}
 			if f.erased == nil {
 				unaffected = append(unaffected, f)

@@ -25,6 +25,7 @@ const causeDescriptions = {
   no_leader: "The partition has no leader",
   diverged: "The log of the node holds batches that the others lost",
   links_unreadable: "The traces of the person cannot be searched",
+  link_backlog: "Waiting for the search for traces, because a disk is nearly full",
   discovery: "Searching for the traces of the person",
   recovering: "The node has not reported: it may be down",
   rule_backfill: "Older data is being scanned under new rules",

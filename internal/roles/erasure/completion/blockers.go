@@ -60,21 +60,22 @@ var kindOrder = []cluster.ConsumerKind{
 }
 
 var causeTexts = map[string]causeText{
-	causeReplaced:             {4, "is on a data directory that was replaced", "start a node on the old data directory, or, " + attestationHint},
-	causeUnreachable:          {4, "is unreachable", "restart or reconnect the node, or, " + attestationHint},
-	causeQuarantined:          {3, "is on a data directory that was rolled back", "keep the node running and bring up the other replicas of its partitions, so that it can wipe itself"},
-	replicaset.CauseDiskFull:  {3, "has a full disk", "free or add disk space on the node"},
-	replicaset.CauseIOError:   {3, "has I/O errors", "repair the disk of the node, or decommission the node"},
-	replicaset.CauseCorrupt:   {3, "has corrupt data", "bring up another replica of the partition, from which it repairs itself"},
-	replicaset.CauseDiverged:  {3, "has diverged and holds batches that the other replicas lack", "see its log for why it cannot resend them, or decommission the node, which discards them"},
-	replicaset.CauseNoLeader:  {2, "has no partition leader", "bring up a majority of the log replicas of the partition"},
-	causeLinksUnreadable:      {1, "does not supply its links to the search for the traces of the subject", ""},
-	causeRecovering:           {1, "has not reported since it or the controller started", "check that the node is running; if it is, it reports within seconds"},
-	causeBackfill:             {0, "is scanning older data under the new matching rules", ""},
-	causeDiscovery:            {0, "is searching for the traces of the subject", ""},
-	replicaset.CauseLagging:   {0, "is catching up", ""},
-	replicaset.CauseScrubbing: {0, "is scrubbing", ""},
-	causeInProgress:           {0, "has not acknowledged yet", ""},
+	causeReplaced:               {4, "is on a data directory that was replaced", "start a node on the old data directory, or, " + attestationHint},
+	causeUnreachable:            {4, "is unreachable", "restart or reconnect the node, or, " + attestationHint},
+	causeQuarantined:            {3, "is on a data directory that was rolled back", "keep the node running and bring up the other replicas of its partitions, so that it can wipe itself"},
+	replicaset.CauseDiskFull:    {3, "has a full disk", "free or add disk space on the node"},
+	replicaset.CauseIOError:     {3, "has I/O errors", "repair the disk of the node, or decommission the node"},
+	replicaset.CauseCorrupt:     {3, "has corrupt data", "bring up another replica of the partition, from which it repairs itself"},
+	replicaset.CauseDiverged:    {3, "has diverged and holds batches that the other replicas lack", "see its log for why it cannot resend them, or decommission the node, which discards them"},
+	replicaset.CauseNoLeader:    {2, "has no partition leader", "bring up a majority of the log replicas of the partition"},
+	causeLinksUnreadable:        {1, "does not supply its links to the search for the traces of the subject", ""},
+	replicaset.CauseLinkBacklog: {0, "scrubs once the search for traces has caught up, because a disk has no space for further links", ""},
+	causeRecovering:             {1, "has not reported since it or the controller started", "check that the node is running; if it is, it reports within seconds"},
+	causeBackfill:               {0, "is scanning older data under the new matching rules", ""},
+	causeDiscovery:              {0, "is searching for the traces of the subject", ""},
+	replicaset.CauseLagging:     {0, "is catching up", ""},
+	replicaset.CauseScrubbing:   {0, "is scrubbing", ""},
+	causeInProgress:             {0, "has not acknowledged yet", ""},
 }
 
 type causeText struct {
@@ -166,7 +167,7 @@ func (v *progressSnapshot) listDiagnoses(required requirement) []diagnosis {
 		}
 	}
 	// A discovery that has not failed is named only if nothing else is left.
-	if required.discovery != nil && (len(diagnoses) == 0 || required.discovery.cause == causeLinksUnreadable) {
+	if required.discovery != nil && (len(diagnoses) == 0 || required.discovery.cause != causeDiscovery) {
 		added := v.diagnose(required.discovery, required.stamp)
 		if !slices.ContainsFunc(diagnoses, added.isRepeatedBy) {
 			diagnoses = append(diagnoses, added)

@@ -2,12 +2,15 @@ package completion
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/replication/control"
+	"github.com/torvik/tombline/internal/replication/replicaset"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/roles/links"
 )
 
 // requirement is what an open erasure waits for.
@@ -44,6 +47,9 @@ func (m *Monitor) newRequirementFinder(reader control.Reader, state ledger.State
 		if current.Failure != nil {
 			finder.discovery.Consumer, finder.discovery.cause = current.Failure.Consumer, causeLinksUnreadable
 			finder.discovery.Node = cmp.Or(finder.discovery.Node, m.Controller.LocalID())
+			if errors.Is(current.Failure, links.ErrNoLinkSpace) {
+				finder.discovery.cause = replicaset.CauseDiskFull
+			}
 		}
 	}
 	acknowledged := max(state.GetAcknowledged().Sequence, progress.minimum.Sequence)

@@ -61,6 +61,15 @@ func ReadOldestReplicatedLinks(reader control.Reader) (keys [][]byte, linkBatche
 	return keys, linkBatches, errors.Join(err, scanError)
 }
 
+// HasMoreReplicatedLinks reports whether the readable deposits exceed limitBytes. It reads about that much.
+func HasMoreReplicatedLinks(reader control.Reader, limitBytes int64) bool {
+	_ = reader.Scan([]byte(replicatedLinksPrefix), control.PrefixEnd([]byte(replicatedLinksPrefix)), false, func(key, value []byte) bool {
+		limitBytes -= int64(len(key) + len(value))
+		return limitBytes >= 0
+	})
+	return limitBytes < 0
+}
+
 // limitToReplicatedLinks lowers completed to the limit of each deposit. The first key with a limit sequence has the lowest
 // rules of those, and later keys have higher sequences. So it reads one deposit, or one a sequence during a rule change.
 func limitToReplicatedLinks(reader control.Reader, state State, completed watermark.Stamp) (watermark.Stamp, error) {

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/torvik/tombline/internal/base/watermark"
+	"github.com/torvik/tombline/internal/testsupport/require"
+)
+
+func TestSweepWaitsForAFullBacklogOfDerivedLinks(t *testing.T) {
+	config := Config{Links: &recordingLinkLedger{isUnavailable: true}, GetLinkBacklogLimit: func() int64 { return 100 }}
+	runWithStore(t, config, Options{Spill: true}, func(t *testing.T, f *fixture) {
+		spans, _ := f.ledger.listTraceRows(1)
+		require.NoError(t, buildRows(f.Store, spans, 1, watermark.Stamp{}))
+		// The two links of rider-1 fill the backlog.
+		for _, rider := range []string{"rider-1", "absent", "rider-2"} {
+			f.ledger.erase(f.ledger.digestSubject("user.id", rider))
+			time.Sleep(time.Minute)
+		}
+		requireDeferred := func(s *Store) {
+			t.Helper()
+			if current := s.Status(); current.Scrubbed.Sequence > 2 || !errors.Is(current.Err, ErrLinkBacklogFull) {
+				t.Fatalf("the store is scrubbed to %v with the error %v, expected at most sequence 2 and ErrLinkBacklogFull", current.Scrubbed, current.Err)
+			}
+		}
+		if requireDeferred(f.Store); f.Status().Scrubbed.Sequence != 2 {
+			t.Errorf("Scrubbed = %v, expected the erasure that needs no link", f.Status().Scrubbed)
+		}
+		restarted := openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{Links: config.Links, GetLinkBacklogLimit: func() int64 { return 50 }}, Options{Spill: true})
+		waitForBackgroundWork()
+		requireDeferred(restarted)
+
+		committed, head := new(recordingLinkLedger), f.ledger.set.View().Stamp()
+		connected := openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), f.ledger, Config{Links: committed, GetLinkBacklogLimit: config.GetLinkBacklogLimit}, Options{Spill: true})
+		time.Sleep(time.Minute)
+		if acknowledged := connected.Acknowledge(watermark.Unbounded); !acknowledged.Covers(head) || len(committed.listTraces()) != 4 {
+			t.Errorf("the store acknowledges %v with %d links, expected %v and 4", acknowledged, len(committed.listTraces()), head)
+		}
+
+		snapshot := f.Snapshot()
+		defer snapshot.Release()
+		require.NoError(t, f.sendEntry(t.Context(), io.Discard, snapshot.entries[0], snapshot.entries[0].offsets, head))
+	})
+}
+
+func TestBackfillWaitsForSpace(t *testing.T) {
+	for _, expectedError := range []error{syscall.ENOSPC, ErrLinkBacklogFull} {
+		var hasSpace atomic.Bool
+		config := Config{PageBytes: 2048, CanBackfill: func(int64) bool { return hasSpace.Load() || !errors.Is(expectedError, syscall.ENOSPC) }}
+		config.GetLinkBacklogLimit = func() int64 {
+			if hasSpace.Load() || !errors.Is(expectedError, ErrLinkBacklogFull) {
+				return 0
+			}
+			return -1
+		}
+		runWithStore(t, config, Options{IsDiskLow: func() bool { return true }}, func(t *testing.T, f *fixture) {
+			f.appendRareAlias("r-1")
+			f.ledger.extendRules(rareAlias)
+			waitForBackgroundWork()
+			if written := readCounter(t, f.Store, "written_bytes_total", operationBackfill); written > 0 || !errors.Is(f.Status().Err, expectedError) {
+				t.Fatalf("the backfill has written %.0f bytes with the error %v, expected none and %v", written, f.Status().Err, expectedError)
+			}
+			hasSpace.Store(true)
+			f.ledger.erase(f.ledger.digestSubject("user.id", "r-1"))
+			waitForBackgroundWork()
+			f.requireScrubbed()
+		})
+	}
+}
