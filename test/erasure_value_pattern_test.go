@@ -29,7 +29,7 @@ func TestValuePatternMakesALoginNobody(t *testing.T) {
 		return nil
 	})
 	for _, key := range []string{"enduser.id", "session.id"} {
-		_, err := entry.Client.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: key, Value: "ada1815"}}, Literal: key == "enduser.id"})
+		_, err := entry.Client.FileErasure(t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: key, Value: "ada1815"}}, Literal: true})
 		if err == nil || !strings.Contains(err.Error(), "value_pattern") || strings.Contains(err.Error(), "ada1815") {
 			t.Errorf("filing a login under %s: %v, expected an error that names value_pattern and not the value", key, err)
 		}
@@ -41,6 +41,7 @@ func TestValuePatternMakesALoginNobody(t *testing.T) {
 	sendTraceLogs(t, entry, "replay", `user.id="early-login"`, "Storgata 1")
 	expectTraceLogCounts(t, entry, map[string]int{"trip": 1, "login": 2, "replay": 0})
 
+	regroupRecords(t, entry)
 	addPattern(`[a-z]+\d+`)
 	waitUntilErased(t, entry, fileErasure(t, entry, "bo1906"))
 	expectTraceLogCounts(t, entry, map[string]int{"trip": 1, "login": 0})

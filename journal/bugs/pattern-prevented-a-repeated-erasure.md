@@ -11,3 +11,5 @@
 **Test.** `TestLiteralOverridesAValuePatternOnlyAfterARestore` checks the refusal, and after a restore the stored trace and a replay.
 
 **Cost.** None.
+
+**An ordinary restart counted as a restore.** An independent tester (a model) restarted all controllers of four processes while the fourth node was down. `literal` then filed a login, and got its 400 if all four had started. The controllers skip sequences whenever a node is silent at their start, and the check was only the size of the sequence. A filing with `literal` now asks the leader whether the ledger comes from a backup or has a confirmed gap. That costs it one linearizable read and needs cluster version 3; before, the value is refused as by 0.4.0. `TestLiteralOverridesNoValuePatternAfterARestartWithoutOneNode` shows it. `TestValuePatternMakesALoginNobody` had lost `literal` under one of its keys and the round before its second pattern, and has both again.

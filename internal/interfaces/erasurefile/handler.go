@@ -73,6 +73,10 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 	// Only the selected rows remain in memory, so slow counts need not delay another filing.
 	request.Content = nil
 	releaseSlot()
+	isRestored, err := h.ledger.CheckPatternOverride(ctx, slices.ContainsFunc(file.rows, func(row fileRow) bool { return row.request.Literal }))
+	if err != nil {
+		return nil, err
+	}
 	mayAddKeys := slices.ContainsFunc(file.rows, func(row fileRow) bool { return row.request.AllowNewKey }) && h.mux.HasScope(r, api.ScopeAdmin)
 
 	response := &client.ErasureFileResponse{RowCount: file.rowCount, Notes: file.notes, Rows: make([]client.ErasureFileRow, len(file.rows))}
@@ -80,7 +84,7 @@ func (h *handler) processFile(w http.ResponseWriter, r *http.Request) (*client.E
 	for index, row := range file.rows {
 		result := &response.Rows[index]
 		row.request.AllowNewKey = row.request.AllowNewKey && mayAddKeys
-		reference, err := erasure.PreviewRequest(matcher, h.ledger.IsRestored(), &row.request)
+		reference, err := erasure.PreviewRequest(matcher, isRestored, &row.request)
 		if err = cmp.Or(row.err, err); err != nil {
 			*result = newRefusal(row.line, err)
 			continue

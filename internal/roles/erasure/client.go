@@ -106,9 +106,13 @@ func (c *Client) ReadMatcher(ctx context.Context) (*subject.Matcher, error) {
 	return view.Matcher(), nil
 }
 
-// IsRestored reports whether a restore or a recovery of the controllers has skipped sequences, whose erasures the ledger may lack.
-func (c *Client) IsRestored() bool {
-	return c.tombstones.View().Stamp().Sequence >= ledger.MinSequenceGap
+// CheckPatternOverride reports whether hasLiteral is set and the ledger may lack erasures, after a restore or a recovery of the controllers.
+func (c *Client) CheckPatternOverride(ctx context.Context, hasLiteral bool) (bool, error) {
+	if !hasLiteral || !checkRestoredMethod.Gate().IsOpen(c.transport.ClusterVersion()) {
+		return false, nil
+	}
+	isRestored, err := ledger.CallLeader(ctx, c.control, ledger.ReadTimeout, checkRestoredMethod, &struct{}{})
+	return err == nil && *isRestored, err
 }
 
 // AddRules adds what is new in addition to the matching rules, as one ledger

@@ -58,10 +58,14 @@ func (c *Client) File(ctx context.Context, requests []client.ErasureRequest, bat
 
 // fileUnderLocalRules is File, unless the ledger has newer rules than this node. It then returns only their version.
 func (c *Client) fileUnderLocalRules(ctx context.Context, requests []client.ErasureRequest, batchKey string) (_ []Result, requiredRuleVersion logpos.Sequence, _ error) {
+	isRestored, err := c.CheckPatternOverride(ctx, slices.ContainsFunc(requests, func(request client.ErasureRequest) bool { return request.Literal }))
+	if err != nil {
+		return nil, 0, err
+	}
 	results := make([]Result, len(requests))
 	subjectCount := 0
 	for index := range requests {
-		results[index].Err = validateRequest(c.tombstones.View().Matcher(), c.IsRestored(), &requests[index])
+		results[index].Err = validateRequest(c.tombstones.View().Matcher(), isRestored, &requests[index])
 		subjectCount += len(requests[index].Subjects)
 	}
 	if len(requests) > client.MaxErasureBatchSize || subjectCount > MaxBatchSubjectCount {

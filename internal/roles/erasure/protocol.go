@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/completion"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
@@ -14,6 +15,8 @@ var (
 	getRulesMethod  = transport.NewMethod[struct{}, client.RuleSet]("erasure.get_rules")
 	getStatusMethod = transport.NewMethod[ledger.SequenceRequest, completion.StatusList]("erasure.get_status")
 	listMethod      = transport.NewMethod[ledger.ListRequest, listResponse]("erasure.list")
+
+	checkRestoredMethod = transport.NewMethod[struct{}, bool]("erasure.check_restored").WithGate(version.NewGate("erasure.check_restored", 3))
 )
 
 type fileResponse struct {

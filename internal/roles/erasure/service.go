@@ -63,6 +63,7 @@ func NewService(env platform.Env, group *control.Group, t *transport.Transport, 
 		statuses, err := s.Completion.ReadStatuses(reader, []logpos.Sequence{request.Sequence})
 		return statuses, s.ConfirmNotFound(err)
 	})
+	control.HandleRead(group, checkRestoredMethod, ledger.CheckRestored)
 	control.HandleRead(group, listMethod, s.listErasures)
 	control.HandleRead(group, findByTombstonesMethod, s.findTombstoneOwners)
 	return s

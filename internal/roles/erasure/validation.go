@@ -29,7 +29,7 @@ var (
 )
 
 // PreviewRequest returns the reference that File would store for request, or the error
-// with which File would refuse it under the rules of matcher. isRestored is the result of Client.IsRestored.
+// with which File would refuse it under the rules of matcher. isRestored is the result of Client.CheckPatternOverride.
 func PreviewRequest(matcher *subject.Matcher, isRestored bool, request *client.ErasureRequest) (storedReference string, err error) {
 	if err := validateRequest(matcher, isRestored, request); err != nil {
 		return "", err

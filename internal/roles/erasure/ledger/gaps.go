@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -57,6 +58,13 @@ func ListGaps(reader control.Reader, _ *struct{}) (*[]SequenceGap, error) {
 	gaps := new([]SequenceGap)
 	_, err := ReadValue(reader, []byte(GapsKey), gaps)
 	return gaps, err
+}
+
+// CheckRestored reports whether the ledger comes from a backup or has a confirmed gap. An ordinary restart can leave an unconfirmed one.
+func CheckRestored(reader control.Reader, _ *struct{}) (*bool, error) {
+	state, stateError := ReadState(reader)
+	gaps, err := ListGaps(reader, nil)
+	return new(state.RestoredSequence > 0 || slices.ContainsFunc(*gaps, func(gap SequenceGap) bool { return !gap.IsUnconfirmed })), errors.Join(stateError, err)
 }
 
 // FindAdoptedDelta returns the first delta with AdoptedPrefix that ends at or after sequence, or an empty one.
