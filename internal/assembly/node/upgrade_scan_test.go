@@ -15,6 +15,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/datadir"
+	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/stores/derivedlink"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/testsupport/require"
@@ -265,7 +266,41 @@ func TestIdentityInATextTraceVetoesALateLink(t *testing.T) {
 	traceID := fmt.Sprintf("%032x", 1)
 	logs := []storedLog{{traceID, "kept Storgata 1"}, newTextLog(traceID, "kept user.id=59990020")}
 	violation, _ := eraseAndActDuringUpgradeScan(t, time.Hour, 10*time.Second, shardDirectory, sendLateLink(traceID, "cache miss user_48213007", 5*time.Second), []string{formatStoredLogs(logs)})
-	require.ExpectFailure(t, "a late link during the scan of the upgrade can ignore the values whose trace ID was only in text", violation)
+	require.NoError(t, violation)
+}
+
+func TestLateLinksDuringTheUpgradeScanCountMovedRecords(t *testing.T) {
+	const rider, mention = "user.id=48213007", "cache miss user_48213007"
+	formatTraceID := func(number int) string { return fmt.Sprintf("%032x", number) }
+	// The field of OTLP has the 16 hex digits of the 64-bit ID of trace 5.
+	hexTraceID := fmt.Sprintf("%x", fmt.Sprintf("%016x", 5))
+	logs := []storedLog{
+		{formatTraceID(1), "kept job"}, newTextLog(formatTraceID(1), "kept summary"),
+		{formatTraceID(2), "Storgata 2"}, newTextLog(formatTraceID(2), "Storgata 2"),
+		{formatTraceID(3), "Storgata 3"}, newTextLog(formatTraceID(3), "cache miss user_59990020"),
+		newTextLog(formatTraceID(4), "kept Storgata 4"), newTextLog(formatTraceID(4), "kept user.id=59990020"),
+		{formatTraceID(5), "kept Storgata 5"}, {hexTraceID, "kept user.id=59990020"},
+	}
+	for number := range link.MaxValueCount {
+		logs = append(logs, newTextLog(formatTraceID(1), fmt.Sprint("kept user.id=5999003", number)))
+		if number > 0 {
+			logs = append(logs, newTextLog(formatTraceID(2), fmt.Sprint("kept user.id=5999003", number)))
+		}
+	}
+	// Only the first search builds the indexes.
+	sendLateLinks := func(c configuredCluster) {
+		for index, body := range []string{rider, rider, mention, mention, mention} {
+			c.requireResponse("", fmt.Sprint("late-", index), formatStoredLogs([]storedLog{{formatTraceID(1 + index), body}}))
+			time.Sleep(2 * time.Second)
+		}
+		var response map[string]any
+		require.NoError(c.t, c.admin.DoJSON(c.t.Context(), "POST", "/api/v1/query", map[string]any{"signal": "logs"}, &response))
+		if records := fmt.Sprint(response["records"]); strings.Contains(records, "Storgata 3") || !strings.Contains(records, "Storgata 5") {
+			c.t.Errorf("a read during the scan returns %s, expected the address of trace 5 and not that of trace 3", records)
+		}
+	}
+	violation, _ := eraseAndActDuringUpgradeScan(t, time.Hour, 10*time.Second, shardDirectory, sendLateLinks, []string{formatStoredLogs(logs)})
+	require.NoError(t, violation)
 }
 
 func TestDeferredLinkOfADroppedRiderStillCounts(t *testing.T) {

@@ -56,6 +56,8 @@ type entry struct {
 	located [locator.KindCount]runMember
 	// change caches the result of getRuleChangeLocked until the backfill.
 	change ruleChange
+	// movedIndexes caches the results of Set.getMovedIndex for spans and log records.
+	movedIndexes [2]*movedIndex
 }
 
 // addEntryLocked makes the committed file of e count toward the status.

@@ -16,11 +16,16 @@ func (r *removalRecorder) checkRemovalInResolvedTrace(view *tombstone.View, row 
 	if isErased, err := r.checkRemoval(view, row, attempt); isErased || err != nil || traceID == row.TraceID {
 		return isErased, err
 	}
+	moveRecord(row, traceID)
+	return r.checkRemoval(view, row, attempt)
+}
+
+// moveRecord gives row traceID, its otlp.ResolveTraceID. The owners of a placeholder are not those of that trace.
+func moveRecord(row *record.Row, traceID [16]byte) {
 	if otlp.HasPlaceholderTraceID(row) {
 		row.Owners = nil
 	}
 	otlp.SetResolvedTraceID(row, traceID)
-	return r.checkRemoval(view, row, attempt)
 }
 
 // resolveStoredTraceID returns the trace of row under the matcher of view.

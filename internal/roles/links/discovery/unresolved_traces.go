@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
 )
@@ -18,6 +19,14 @@ var unresolvedTrace record.TraceDigest
 
 // ErrUnresolvedTraces is the error of a search for derived links that has to wait for the scan of the upgrade.
 var ErrUnresolvedTraces = errors.New("the scan of the upgrade has not given all stored records their traces yet")
+
+var movedRecordsGate = version.NewGate("discovery.moved_records", 3)
+
+// needsMovedRecords reports whether p is the search for a late link, which can neither defer its verdict nor wait
+// for the scan. It reads only the few windows that count for a new record, so the nodes can index those in memory.
+func (p *pass) needsMovedRecords() bool {
+	return p.writtenMarkers != nil && !p.isDerived && movedRecordsGate.IsOpen(p.Map.ClusterVersion)
+}
 
 // appendUnresolvedRows appends to frame a row of unresolvedTrace for each source that has such segments.
 func (s *scan) appendUnresolvedRows(frame []byte) []byte {

@@ -59,13 +59,17 @@ func (w *worker) readSource(ctx context.Context, opened *source) error {
 	if w.request.ListsTraceIDs {
 		addRows = w.addTraceIDs
 	}
-	return scanSource(ctx, opened.selection, &w.buffer, func(rows []record.Row, offsets store.Range) error {
+	visit := func(rows []record.Row, offsets store.Range) error {
 		var rounds roundRange
 		if opened.isShard {
 			rounds = roundRange{layout.Round(offsets.After + 1), layout.Round(offsets.Through)}
 		}
 		return addRows(rows, rounds)
-	})
+	}
+	if err := scanSource(ctx, opened.selection, &w.buffer, visit); err != nil || !w.request.ReadsMovedRecords {
+		return err
+	}
+	return opened.snapshot.ScanMovedRecords(ctx, w.view, opened.selection, &w.buffer, visit)
 }
 
 func (w *worker) addRows(rows []record.Row, rounds roundRange) error {
