@@ -39,4 +39,4 @@ After any rule change, a filing adds the three keys for each shared trace of its
 
 ## What remains
 
-The search for a late link cannot defer: after the 200 for a dropped naming record, no read may return its trace. An exact search would read up to a day of unscanned data on every node while reads wait, and a 503 would refuse every late link until the scan has passed that day. Both were compared by reading. `TestIdentityInATextTraceVetoesALateLink` is the expected failure.
+The search for a late link cannot defer: after the 200 for a dropped naming record, no read may return its trace. An exact search would read up to a day of unscanned data on every node while reads wait, and a 503 would refuse every late link until the scan has passed that day. Both were compared by reading. It [now reads that data once](late-links-during-the-upgrade-scan.md).

@@ -94,6 +94,8 @@ func requireDryRunIsLowerBound(t *testing.T, c configuredCluster) {
 	}
 }
 
+var errWrongStoredRecords = errors.New("the erasure has left other records")
+
 // eraseDuringUpgradeScan stores each of batches in a window of its own at cluster version 2, without the service "noisy", and erases
 // user.id=48213007 scanDelay before the scan of the upgrade rewrites a segment. It fails unless exactly the records with "kept" remain,
 // also in the exports that are created during the scan. exportOmission is set if the one after the filing lacks any.
@@ -140,7 +142,7 @@ func eraseAndActDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Dura
 		}
 		expectedCount := strings.Count(strings.Join(batches, ""), "kept")
 		if records := fmt.Sprint(response["records"]); strings.Count(records, "body:") != expectedCount || strings.Count(records, "kept") != expectedCount {
-			violation = fmt.Errorf("the erasure has left %s, expected only the %d records with \"kept\"", records, expectedCount)
+			violation = fmt.Errorf("%w: %s, expected only the %d records with \"kept\"", errWrongStoredRecords, records, expectedCount)
 		}
 		if state := waitForExport(t, c, earlierExport).State; state != client.ExportFailed {
 			t.Errorf("the export from before the upgrade is %s, expected %s", state, client.ExportFailed)
@@ -267,6 +269,24 @@ func TestIdentityInATextTraceVetoesALateLink(t *testing.T) {
 	logs := []storedLog{{traceID, "kept Storgata 1"}, newTextLog(traceID, "kept user.id=59990020")}
 	violation, _ := eraseAndActDuringUpgradeScan(t, time.Hour, 10*time.Second, shardDirectory, sendLateLink(traceID, "cache miss user_48213007", 5*time.Second), []string{formatStoredLogs(logs)})
 	require.NoError(t, violation)
+}
+
+// The late marker of the second batch keeps a link row, which leads the search to records whose values it does not read.
+func TestLateLinkDuringTheUpgradeScanEndsAtTheHorizon(t *testing.T) {
+	traceID := fmt.Sprintf("%032x", 1)
+	logs := []storedLog{{traceID, "kept session.id=s-1"}, {traceID, "kept job"}}
+	for number := range link.MaxValueCount {
+		logs = append(logs, newTextLog(traceID, fmt.Sprint("kept user.id=5999003", number)))
+	}
+	batches := []string{formatStoredLogs(logs), formatStoredLogs([]storedLog{{traceID, "kept user.id=59990020"}})}
+	for number := range 8 {
+		batches = append(batches, formatStoredLogs([]storedLog{{body: fmt.Sprint("kept filler ", number)}}))
+	}
+	violation, _ := eraseAndActDuringUpgradeScan(t, 40*time.Second, time.Second, shardDirectory, sendLateLink(traceID, "user.id=48213007", 5*time.Second), batches)
+	if errors.Is(violation, errWrongStoredRecords) {
+		t.Fatal(violation)
+	}
+	require.ExpectFailure(t, "a late link during the scan of the upgrade removes older rows of a shared trace from an export", violation)
 }
 
 func TestLateLinksDuringTheUpgradeScanCountMovedRecords(t *testing.T) {

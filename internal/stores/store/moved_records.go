@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -37,8 +38,8 @@ type movedIndex struct {
 }
 
 // ScanMovedRecords is ScanTraceRecords for the moved records that can share or veto their traces, with the TraceID and the Owners
-// that the scan will give them. It also calls visit without rows, to show progress.
-func (s *Snapshot) ScanMovedRecords(ctx context.Context, view *tombstone.View, links LinkSelection, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
+// that the scan will give them. It skips the segments whose records arrived before the uptime since. It also calls visit without rows, to show progress.
+func (s *Snapshot) ScanMovedRecords(ctx context.Context, view *tombstone.View, since time.Duration, links LinkSelection, buffer *PageBuffer, visit func(rows []record.Row, offsets Range) error) error {
 	for _, signal := range [...]record.Signal{record.Traces, record.Logs} {
 		selection := Selection{Signal: signal, Offsets: Range{After: links.After}}
 		entries, err := s.findEntries(&selection)
@@ -46,6 +47,9 @@ func (s *Snapshot) ScanMovedRecords(ctx context.Context, view *tombstone.View, l
 			return err
 		}
 		for _, e := range entries {
+			if time.Duration(e.file.Header().Arrival) < since {
+				continue
+			}
 			index := s.chain.set.getMovedIndex(e, signal, view)
 			if index == nil {
 				continue

@@ -23,6 +23,12 @@ func (r *roundRange) extend(other roundRange) {
 	}
 }
 
+func (r *roundRange) omitBefore(first layout.Round) {
+	if r.first = max(r.first, first); r.first > r.last {
+		*r = roundRange{}
+	}
+}
+
 // erasedOwner is an erased subject or a pending marker of one trace.
 type erasedOwner struct {
 	owner

@@ -169,6 +169,8 @@ type pass struct {
 	vetoesLaterMentions bool
 	// hasUnresolvedRecords is set once a read of records has returned a row of unresolvedTrace.
 	hasUnresolvedRecords bool
+	// movedSince is readRequest.MovedSince.
+	movedSince time.Duration
 	// defersLinks makes the pass call deferUnverifiedLinks.
 	defersLinks bool
 	// linkedOwners, unless nil, gets the owner lists of completeOwners as link rows and stored owners show them, if History has outdated records.

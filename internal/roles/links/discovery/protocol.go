@@ -66,8 +66,8 @@ type readRequest struct {
 	// Without, it also has the rows with isSettled. It has no gate: release 0.4.0 ignores it, also as a delegate, and
 	// responds with the stored owners too. Those then count as named, so that none of them is withdrawn.
 	ReviewsRecords bool `json:"reviews_records,omitzero"`
-	// ReadsMovedRecords is set with ReadsRecords and Traces. It adds the result of store.Snapshot.ScanMovedRecords to the records.
-	ReadsMovedRecords bool `json:"reads_moved_records,omitzero" gate:"discovery.moved_records"`
+	// MovedSince, unless 0, is set with ReadsRecords and Traces. It adds the result of store.Snapshot.ScanMovedRecords to the records.
+	MovedSince time.Duration `json:"moved_since,omitzero" gate:"discovery.moved_records"`
 	// ListsTraceIDs is set with ReadsRecords. The response is that of worker.addTraceIDs.
 	ListsTraceIDs bool `json:"lists_trace_ids,omitzero" gate:"discovery.trace_ids"`
 	// UnlinkedBefore is that of History.

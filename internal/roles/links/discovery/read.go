@@ -111,7 +111,9 @@ func (p *pass) readRows(ctx context.Context, request readRequest, start Cursor, 
 	defer p.startPhase("links")()
 	decode := newFrameDecoder(visit)
 	request.Head, request.After, request.Through, request.Subjects = p.Head, p.After, p.Through, p.subjects
-	request.ReadsMovedRecords = request.ReadsRecords && p.needsMovedRecords()
+	if request.ReadsRecords {
+		request.MovedSince = p.movedSince
+	}
 	// The leaders have returned their newest link rows, but no records. For those, the spill comes first, so that storage may lag.
 	offsets, prefersSpill := p.offsets, p.unreadOffsets != nil && request.ReadsRecords
 	if p.unreadOffsets != nil && !request.ReadsRecords {

@@ -69,9 +69,14 @@ func (p *pass) addRecordEvidence(ctx context.Context, traces []record.TraceDiges
 	if !p.isDerived {
 		p.recordOffsets = p.findOutdatedOffsets()
 	}
+	p.movedSince = p.findMovedSince(summariesByTrace)
+	defer func() { p.movedSince = 0 }()
 	err := p.readRecords(ctx, traces, selected, arrivals, summariesByTrace)
 	if p.recordOffsets = nil; err != nil {
 		return err
+	}
+	if p.movedSince != 0 && p.hasUnresolvedRecords {
+		p.omitUnverifiedRounds(summariesByTrace)
 	}
 	return p.reviewContestedTraces(ctx, traces, arrivals.first, summariesByTrace)
 }

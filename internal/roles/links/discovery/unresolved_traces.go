@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -22,10 +23,37 @@ var ErrUnresolvedTraces = errors.New("the scan of the upgrade has not given all 
 
 var movedRecordsGate = version.NewGate("discovery.moved_records", 3)
 
-// needsMovedRecords reports whether p is the search for a late link, which can neither defer its verdict nor wait
-// for the scan. It reads only the few windows that count for a new record, so the nodes can index those in memory.
-func (p *pass) needsMovedRecords() bool {
-	return p.writtenMarkers != nil && !p.isDerived && movedRecordsGate.IsOpen(p.Map.ClusterVersion)
+// findMovedSince returns readRequest.MovedSince, or 0 unless p is the search for late links. That can neither defer its
+// verdicts nor wait for the scan. The nodes index what it reads, so it reads only the values that count for its markers.
+func (p *pass) findMovedSince(summariesByTrace map[record.TraceDigest]*evidence) time.Duration {
+	if p.writtenMarkers == nil || p.isDerived || !movedRecordsGate.IsOpen(p.Map.ClusterVersion) {
+		return 0
+	}
+	oldestPending := AnyArrival
+	for _, summary := range summariesByTrace {
+		oldestPending = min(oldestPending, cmp.Or(summary.oldestPending, AnyArrival))
+	}
+	return max(p.findOldestValueArrival(oldestPending), 1)
+}
+
+// omitUnverifiedRounds limits the tombstones of each trace to one horizon before its pending marker, because
+// the values that keep earlier records may be in unscanned segments before p.movedSince.
+func (p *pass) omitUnverifiedRounds(summariesByTrace map[record.TraceDigest]*evidence) {
+	current, horizon := p.GetLayout(), p.Horizon.Get()
+	for _, summary := range summariesByTrace {
+		first := current.Committed + 1
+		for _, window := range current.Windows {
+			if !window.IsEmpty() && window.NewestArrival+horizon >= summary.oldestPending {
+				first = window.After + 1
+				break
+			}
+		}
+		summary.rounds.omitBefore(first)
+		summary.lateRounds.omitBefore(first)
+		for index := range summary.erased {
+			summary.erased[index].unownedRounds.omitBefore(first)
+		}
+	}
 }
 
 // appendUnresolvedRows appends to frame a row of unresolvedTrace for each source that has such segments.
@@ -50,7 +78,8 @@ func (s *scan) appendUnresolvedRows(frame []byte) []byte {
 }
 
 // collectRecordEvidence is collectEvidence that adds the rounds of each row of unresolvedTrace to rounds. A search for derived links
-// fails at such a row: the missing records may share or veto its traces. Reads wait for every other search, which therefore continues.
+// fails at such a row: the missing records may share or veto its traces. Reads wait for every other search, which therefore continues,
+// and either defers its verdicts or has those records.
 func (p *pass) collectRecordEvidence(summariesByTrace map[record.TraceDigest]*evidence, rounds *roundRange) func(*row) error {
 	collect := collectEvidence(summariesByTrace)
 	return func(current *row) error {

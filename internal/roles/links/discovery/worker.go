@@ -66,10 +66,10 @@ func (w *worker) readSource(ctx context.Context, opened *source) error {
 		}
 		return addRows(rows, rounds)
 	}
-	if err := scanSource(ctx, opened.selection, &w.buffer, visit); err != nil || !w.request.ReadsMovedRecords {
+	if err := scanSource(ctx, opened.selection, &w.buffer, visit); err != nil || w.request.MovedSince == 0 {
 		return err
 	}
-	return opened.snapshot.ScanMovedRecords(ctx, w.view, opened.selection, &w.buffer, visit)
+	return opened.snapshot.ScanMovedRecords(ctx, w.view, w.request.MovedSince, opened.selection, &w.buffer, visit)
 }
 
 func (w *worker) addRows(rows []record.Row, rounds roundRange) error {
