@@ -41,7 +41,7 @@ type Metadata struct {
 	// Stamp is the stamp at creation or at the last backfill. Its Rules component names
 	// the rules that the subject index follows.
 	Stamp watermark.Stamp
-	// Arrival is the newest arrival time of a row, in Unix nanoseconds.
+	// Arrival is the newest arrival time of a row, in nanoseconds of cluster uptime.
 	Arrival int64
 	// ArrivalSpan is the time from the oldest arrival of a row to Arrival. It is an upper bound in versions 1 and 2, which do not store it, and not maintained in a shard.
 	ArrivalSpan time.Duration
