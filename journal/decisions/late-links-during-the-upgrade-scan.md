@@ -12,7 +12,7 @@
 
 The index of a segment has 32 bits of a trace hash and a page number for each moved record that names a subject or has owners. The others decide nothing, and the tombstone already covers their rounds. It is built page by page under a lock, so concurrent and repeated searches continue one another's work and show progress. It goes with its segment, and is built again after a rule change or a restart. A cluster without a late link during the scan builds none. Filings still defer: they read the whole retention.
 
-**The range.** The first version, commit FIRSTVERSION, indexed every window that the search reads. That is exact, but my guess of a day was wrong: a link row with a marker lasts the retention, so one late link of an old trace would have had weeks of data read and indexed, while every later provisional entry waits behind it. The nodes now skip the segments from over two horizons before the marker, and during the scan its tombstone starts one horizon before it, beyond which no link is promised. An export applies a tombstone to all of its rows, so it can still omit the older rows of such a trace.
+**The range.** The first version, commit a715dabf, indexed every window that the search reads. That is exact, but my guess of a day was wrong: a link row with a marker lasts the retention, so one late link of an old trace would have had weeks of data read and indexed, while every later provisional entry waits behind it. The nodes now skip the segments from over two horizons before the marker, and during the scan its tombstone starts one horizon before it, beyond which no link is promised. An export applies a tombstone to all of its rows, so it can still omit the older rows of such a trace.
 
 **Cost.** Three processes on four cores had 750,000 logs, each with a rider and a trace ID in text. One run each, with a count after each late link:
 
