@@ -17,6 +17,10 @@ const (
 	// a sweep continues at full speed, so that slow commits cannot hold erasures back.
 	pacedPlanWeight   = 3
 	maxPacedSweepTime = 10 * time.Second
+	// From a backlog of minBurstErasureCount erasures, all sweeps are paced for pacedBurstTime. Discovery
+	// adds link tombstones for about that long, and reads mask each page again that a sweep has replaced.
+	minBurstErasureCount = 1024
+	pacedBurstTime       = 45 * time.Second
 	// A read is masking until maxMaskGap after its last page. A patch then waits up to maskPauseFactor times as long as it has computed.
 	maxMaskGap      = 20 * time.Millisecond
 	maskPauseFactor = 4

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -181,6 +182,74 @@ func TestTombstoneListsAreSharedAndExtended(t *testing.T) {
 		}
 		if len(cache.lists) >= maxCachedListCount {
 			t.Fatalf("100 stamps have %d lists, expected fewer than %d", len(cache.lists), maxCachedListCount)
+		}
+	})
+}
+
+func TestQueuedCountsShareOnePassOverTheirPage(t *testing.T) {
+	runWithStore(t, Config{}, Options{}, func(t *testing.T, f *fixture) {
+		const queuedCount = 8
+		view, rows := f.ledger.set.View(), make([]record.Row, queuedCount+1)
+		for index := range rows {
+			rows[index] = record.Row{
+				Signal: record.Traces, TraceID: [16]byte{byte(index + 1)}, Time: uint64(time.Second),
+				Attributes: encodeAttributes("user.id", fmt.Sprint("rider-", index)), Position: record.Position{Offset: 1, Ordinal: uint32(index)},
+			}
+			view.Matcher().SetSubjects(&rows[index])
+		}
+		require.NoError(t, buildRows(f.Store, rows, 1, view.Stamp()))
+		require.NoError(t, f.scrubber.lock.Acquire(t.Context(), 1))
+		defer f.scrubber.lock.Release(1)
+		// Each count is planned after a further erasure, and the oldest reads the page first.
+		var starts [queuedCount]chan struct{}
+		planned, results := make(chan struct{}), make(chan map[uint64]uint64)
+		for index := range starts {
+			starts[index] = make(chan struct{})
+			f.ledger.erase(f.ledger.digestSubject("user.id", fmt.Sprint("rider-", index)))
+			go func() {
+				results <- f.countBySecond(0, 1<<63, func() {
+					planned <- struct{}{}
+					<-starts[index]
+				})
+			}()
+			<-planned
+		}
+		passCount := 0
+		for index, start := range starts {
+			close(start)
+			if actual, maxCount := (<-results)[1], uint64(queuedCount-index); actual < 1 || actual > maxCount {
+				t.Errorf("count %d is %d, expected 1 to %d", index, actual, maxCount)
+			}
+			if f.manager.lastMaskTime.Swap(0) != 0 {
+				passCount++
+			}
+		}
+		if passCount != 1 {
+			t.Errorf("%d of %d counts have examined the page, expected 1", passCount, queuedCount)
+		}
+	})
+}
+
+func TestOneBacklogOfErasuresIsPacedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var progress sweepProgress
+		for index, step := range []struct {
+			delay        time.Duration
+			erasureCount int
+			expected     time.Duration
+		}{
+			{0, minBurstErasureCount - 1, maxPacedSweepTime},
+			{0, minBurstErasureCount, pacedBurstTime},
+			{15 * time.Second, 0, pacedBurstTime - 15*time.Second},
+			{pacedBurstTime, minBurstErasureCount, maxPacedSweepTime},
+			{0, 0, maxPacedSweepTime},
+			{0, minBurstErasureCount, pacedBurstTime},
+		} {
+			time.Sleep(step.delay)
+			progress.recordBacklog(step.erasureCount)
+			if actual := time.Until(progress.computePacingEnd()); actual != step.expected {
+				t.Errorf("the sweep of step %d is paced for %s, expected %s", index, actual, step.expected)
+			}
 		}
 	})
 }

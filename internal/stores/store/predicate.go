@@ -140,6 +140,17 @@ func (s *erasureScope) getSharedMask(e *entry, stamp watermark.Stamp, view *tomb
 		narrowed.Candidates, narrowed.Fingerprints, narrowed.TraceHashes, narrowed.Filter = later.Candidates, later.Fingerprints, later.TraceHashes, later.Filter
 		return &narrowed, nil
 	}}
+	shared.Mask.GetNewest = func() (*match.Predicate, error) {
+		newest := e.chain.set.manager.tombstones.View()
+		if newest.Stamp().Rules != view.Stamp().Rules || newest.Stamp().Sequence <= view.Stamp().Sequence {
+			return nil, nil
+		}
+		scope, err := e.chain.set.manager.newListedErasureScope(newest, stamp.Sequence, s.listedAfter)
+		if err != nil {
+			return nil, err
+		}
+		return scope.getSharedMask(e, stamp, newest), nil
+	}
 	return &shared
 }
 

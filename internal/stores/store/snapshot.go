@@ -180,10 +180,6 @@ func (s *Snapshot) PlanTraces(selection Selection, view *tombstone.View, traces 
 		return nil, err
 	}
 	selection.Offsets = s.chain.getRowOffsets(selection.Offsets)
-	// A scrub may apply later tombstones too. With them, one pass over a page serves all the reads that have been waiting.
-	if newest := s.chain.set.manager.tombstones.View(); newest.Stamp().Rules == view.Stamp().Rules && selection.Signal != record.Links {
-		view = newest
-	}
 	// The stamps are read before the pages, so a page is at least as scrubbed.
 	stamps, changes := make([]watermark.Stamp, len(entries)), make([]ruleChange, len(entries))
 	s.chain.set.mutex.Lock()

@@ -39,8 +39,28 @@ type sweepProgress struct {
 	weight int
 	// deferredStamp is that of the tombstones at the start of the last sweep, if that has ended with ErrLinkBacklogFull.
 	deferredStamp watermark.Stamp
+	// burstEnd is nil, or the end of the pacedBurstTime of the current backlog. Every sweep reads it.
+	burstEnd atomic.Pointer[time.Time]
 	// stepCount is the result of CountSweepSteps. Every sweep adds to it.
 	stepCount atomic.Uint64
+}
+
+// recordBacklog follows the number of erasures that the set lacks. One backlog is paced once, however long it lasts.
+func (p *sweepProgress) recordBacklog(erasureCount int) {
+	if end := p.burstEnd.Load(); end == nil && erasureCount >= minBurstErasureCount {
+		p.burstEnd.Store(new(time.Now().Add(pacedBurstTime)))
+	} else if end != nil && erasureCount < minBurstErasureCount && time.Now().After(*end) {
+		p.burstEnd.Store(nil)
+	}
+}
+
+// computePacingEnd returns scrubRun.pacedUntil for a sweep that starts now.
+func (p *sweepProgress) computePacingEnd() time.Time {
+	usualEnd := time.Now().Add(maxPacedSweepTime)
+	if end := p.burstEnd.Load(); end != nil && end.After(usualEnd) {
+		return *end
+	}
+	return usualEnd
 }
 
 // CountSweepSteps returns a number that rises while a sweep advances on the files that hold
@@ -85,6 +105,7 @@ func (s *scrubber) runSweep(ctx context.Context) (time.Duration, error) {
 		weight = maxListedTombstoneCount
 	}
 	swept := s.findSweptSequenceLocked(progress.view)
+	progress.recordBacklog(progress.view.CountAfter(swept))
 	view := limitSweep(progress.view, swept, weight).LimitLinks(swept, s.set.manager.fingerprints.maxCount)
 	for class, members := range s.set.classes {
 		if !class.needsSweep(view) {
@@ -171,7 +192,7 @@ func (s *scrubber) sweep(ctx context.Context, entries []*entry, view *tombstone.
 	if err != nil {
 		return err
 	}
-	run := scrubRun{pending: scrubs, pacedUntil: time.Now().Add(maxPacedSweepTime)}
+	run := scrubRun{pending: scrubs, pacedUntil: s.sweeps.computePacingEnd()}
 	// A pending redo batch is retried even if there is nothing else to do.
 	err = s.withLock(ctx, func() error {
 		s.raiseStamps(unaffected)

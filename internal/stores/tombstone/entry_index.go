@@ -16,6 +16,8 @@ const (
 	chunkLinkCount = 32
 	// An entryIndexCache has half of the memory of the link filters, at most maxEntryIndexCacheBytes.
 	maxEntryIndexCacheBytes = 256 << 20
+	// The indexes in the first 1/framedShareDivisor of it keep the frames of their entries, which spares each lookup a system call.
+	framedShareDivisor = 4
 	// It is emptied entryIndexLifetime after its first index, so it takes no memory between sweeps.
 	entryIndexLifetime = 15 * time.Second
 	// These are the memory of an entryIndex without its elements, of an entryChunk and of a Link.
@@ -23,12 +25,14 @@ const (
 )
 
 // entryIndex finds the tombstones of a trace in one link entry. Sweeps look up the traces of all entries in the order of
-// their rows, so the indexes of a whole erasure must fit in memory. They hold no tombstone, and take 3 to 6 bytes for each.
+// their rows, so the indexes of a whole erasure must fit in memory. Without the frame, they take 3 to 6 bytes for each tombstone.
 type entryIndex struct {
 	// lowBytes and highBytes hold two bytes of the hash of the trace of each tombstone.
 	lowBytes, highBytes []byte
 	chunks              []entryChunk
-	memoryBytes         int64
+	// frame is nil, or the verified frame of the entry.
+	frame       []byte
+	memoryBytes int64
 }
 
 // entryChunk locates chunkLinkCount tombstones in the frame of their entry, or the last ones.
@@ -73,35 +77,47 @@ func (r *entryReader) readIndex(entry *linkEntry) (*entryIndex, error) {
 }
 
 // appendTraceLinks appends the tombstones of trace in entry, which has the index x, in ledger order.
-func (r *entryReader) appendTraceLinks(dst []Link, entry *linkEntry, x *entryIndex, trace record.TraceDigest) ([]Link, error) {
-	hash := trace.Hash()
-	for index := 0; index < len(x.lowBytes); {
+func (r *entryReader) appendTraceLinks(dst []Link, entry *linkEntry, x *entryIndex, trace record.TraceDigest) (_ []Link, err error) {
+	// input continues the chunk of current at the tombstone nextIndex.
+	var input codec.Decoder
+	var current Link
+	hash, nextIndex := trace.Hash(), 0
+	for index := 0; ; index++ {
 		distance := bytes.IndexByte(x.lowBytes[index:], byte(hash))
 		if distance < 0 {
-			break
+			return dst, nil
 		}
 		if index += distance; x.highBytes[index] != byte(hash>>8) {
-			index++
 			continue
 		}
-		chunk := &x.chunks[index/chunkLinkCount]
-		r.frame = slices.Grow(r.frame[:0], int(chunk.end-chunk.start))[:chunk.end-chunk.start]
-		if err := entry.readBytes(r.frame, int64(chunk.start), func() error {
-			if codec.ComputeChecksum(r.frame) != chunk.checksum {
-				return errCorrupt
+		if first := index - index%chunkLinkCount; nextIndex <= first {
+			chunk := &x.chunks[index/chunkLinkCount]
+			if input.Data, err = r.readChunk(entry, x, chunk); err != nil {
+				return nil, err
 			}
-			return nil
-		}); err != nil {
-			return nil, err
+			current, nextIndex = *chunk.header, first
 		}
-		for current, input := *chunk.header, (codec.Decoder{Data: r.frame}); len(input.Data) > 0 && !input.Failed; {
-			if current.decode(&input); current.Trace == trace {
-				dst = append(dst, current)
-			}
+		for ; nextIndex <= index; nextIndex++ {
+			current.decode(&input)
 		}
-		index += chunkLinkCount - index%chunkLinkCount
+		if current.Trace == trace {
+			dst = append(dst, current)
+		}
 	}
-	return dst, nil
+}
+
+// readChunk returns the bytes of chunk, an element of x.chunks, valid until the next use of r.
+func (r *entryReader) readChunk(entry *linkEntry, x *entryIndex, chunk *entryChunk) ([]byte, error) {
+	if x.frame != nil {
+		return x.frame[chunk.start:chunk.end], nil
+	}
+	r.frame = slices.Grow(r.frame[:0], int(chunk.end-chunk.start))[:chunk.end-chunk.start]
+	return r.frame, entry.readBytes(r.frame, int64(chunk.start), func() error {
+		if codec.ComputeChecksum(r.frame) != chunk.checksum {
+			return errCorrupt
+		}
+		return nil
+	})
 }
 
 // entryIndexCache keeps the first indexes that fit maxBytes. It evicts none: a sweep uses all of them evenly.
@@ -122,6 +138,9 @@ func (c *entryIndexCache) appendTraceLinks(dst []Link, entry *linkEntry, trace r
 	index, err := reader.readIndex(entry)
 	if err != nil {
 		return nil, err
+	}
+	if framedBytes := index.memoryBytes + int64(entry.frameBytes); c.usedBytes.Load()+framedBytes <= c.maxBytes/framedShareDivisor {
+		index.frame, index.memoryBytes = bytes.Clone(reader.frame), framedBytes
 	}
 	if c.usedBytes.Load()+index.memoryBytes <= c.maxBytes {
 		c.indexes.Store(entry.sequence, index)

@@ -34,11 +34,26 @@ func (f readCountingFile) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func TestLookupsAcrossManyEntriesReadNoWholeEntryAgain(t *testing.T) {
+	// This cache has room for all indexes, and for few frames.
+	if bytesPerLookup, entryBytes := measureLookupBytes(t, 4<<20); bytesPerLookup == 0 || bytesPerLookup > entryBytes/5 {
+		t.Errorf("a lookup reads %d bytes, expected some, and at most a fifth of the %d of an entry", bytesPerLookup, entryBytes)
+	}
+}
+
+func TestLookupsReadNoEntryWhoseFrameIsCached(t *testing.T) {
+	if bytesPerLookup, _ := measureLookupBytes(t, maxEntryIndexCacheBytes); bytesPerLookup != 0 {
+		t.Errorf("a lookup reads %d bytes, expected 0", bytesPerLookup)
+	}
+}
+
+// measureLookupBytes returns what a lookup reads once each entry is indexed, and the size of an entry.
+func measureLookupBytes(t *testing.T, cacheBytes int64) (bytesPerLookup, entryBytes int64) {
 	const entryCount, entryLinkCount, lookupCount = 1100, 256, 4000
 	readBytes, random := new(atomic.Int64), rand.New(rand.NewPCG(1, 1))
 	set, err := Open(newTestEnv(readCountingFS{vfs.NewMem(), readBytes}), "tombstones", [32]byte{})
 	require.NoError(t, err)
 	defer set.Close()
+	set.links.entryIndexes.maxBytes = cacheBytes
 	ledger := makeLinkDelta(0, entryCount, entryLinkCount)
 	require.NoError(t, set.Apply(ledger))
 	requireLink := func(expected Link) {
@@ -54,7 +69,5 @@ func TestLookupsAcrossManyEntriesReadNoWholeEntryAgain(t *testing.T) {
 	for range lookupCount {
 		requireLink(ledger.Links[random.IntN(len(ledger.Links))])
 	}
-	if entryBytes := int64(set.links.state.Load().entries[0].frameBytes); readBytes.Load()/lookupCount > entryBytes/5 {
-		t.Errorf("a lookup reads %d bytes, expected at most a fifth of the %d of an entry", readBytes.Load()/lookupCount, entryBytes)
-	}
+	return readBytes.Load() / lookupCount, int64(set.links.state.Load().entries[0].frameBytes)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -114,6 +115,8 @@ type testCluster struct {
 	layout  layout.Layout
 	// fileReadCount counts the calls of ReadAt on all nodes.
 	fileReadCount atomic.Int64
+	// stallsScrubs blocks the writes of all stores.
+	stallsScrubs atomic.Bool
 }
 
 var testEpoch = time.Unix(1_800_000_000, 0)
@@ -153,6 +156,9 @@ func (c *testCluster) addNode(id cluster.NodeID, storeConfig store.Config) {
 			if c.fileReadCount.Add(1); n.isSlow.Load() {
 				time.Sleep(4 * time.Second)
 			}
+		}
+		for c.stallsScrubs.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && !strings.HasPrefix(operation.Path, "/tombstones") {
+			time.Sleep(time.Second)
 		}
 		return nil
 	})))

@@ -92,11 +92,8 @@ func (c *rowCounter) addTo(s *scan) error {
 // groupCountsPool holds empty tallies. Growing a new one to 4,000 services costs more than counting ten runs.
 var groupCountsPool = sync.Pool{New: func() any { return new(store.GroupCounts) }}
 
-// count lets the store tally rows from the count index or by dictionary ID where it
-// can, and otherwise classify them. It evaluates each distinct value or class once.
-func (s *scan) count(ctx context.Context, plans []plannedPart) error {
-	pages := listPages(plans)
-	err := s.runWorkers(ctx, len(pages), func() worker {
+func (s *scan) countPages(ctx context.Context, pages []page) error {
+	return s.runWorkers(ctx, len(pages), func() worker {
 		counter, groupCounts := s.newRowCounter(s.program.NewEvaluator()), new(store.GroupCounts)
 		return worker{
 			process: func(index int, buffer *store.PageBuffer) error {
@@ -121,6 +118,15 @@ func (s *scan) count(ctx context.Context, plans []plannedPart) error {
 			},
 		}
 	})
+}
+
+// count lets the store tally rows from the count index or by dictionary ID where it
+// can, and otherwise classify them. It evaluates each distinct value or class once.
+func (s *scan) count(ctx context.Context, plans []plannedPart) error {
+	pages, err := s.runMaskPasses(ctx, listPages(plans), func(masked []page) error { return s.countPages(ctx, masked) })
+	if err == nil {
+		err = s.countPages(ctx, pages)
+	}
 	if err != nil {
 		return err
 	}

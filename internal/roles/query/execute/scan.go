@@ -55,6 +55,8 @@ type scan struct {
 	// admission is the channel of the workerPool of which the scan holds an element, or nil.
 	admission       chan struct{}
 	busyNanoseconds atomic.Int64
+	// maskSlot is admission during runMaskPass, and else nil.
+	maskSlot chan struct{}
 
 	// mutex guards result, resultBytes, its size in memory, and services while workers run.
 	// regexBytes is the usage of memory without a result.

@@ -39,6 +39,8 @@ type workerPool struct {
 	// lookup waits for at most one turn of the others.
 	scanTurns             chan struct{}
 	shortScans, longScans chan struct{}
+	// maskSlots holds the results of getMaskSlot by their key.
+	maskSlots sync.Map
 	// yieldSlots bounds the workers that wait in yieldWithinTurn, each with a decoded page.
 	yieldSlots chan struct{}
 	// turnCount rises whenever a worker returns an element of buffers.
@@ -47,14 +49,15 @@ type workerPool struct {
 	chargeScan func(work time.Duration)
 }
 
-func newWorkerPool(workerCount int) *workerPool {
-	newTokens := func(count int) chan struct{} {
-		tokens := make(chan struct{}, count)
-		for range count {
-			tokens <- struct{}{}
-		}
-		return tokens
+func newTokens(count int) chan struct{} {
+	tokens := make(chan struct{}, count)
+	for range count {
+		tokens <- struct{}{}
 	}
+	return tokens
+}
+
+func newWorkerPool(workerCount int) *workerPool {
 	pool := &workerPool{
 		buffers: make(chan *store.PageBuffer, workerCount), scanTurns: newTokens(workerCount),
 		shortScans: newTokens(maxShortScanCount), longScans: newTokens(maxLongScanCount),
@@ -122,6 +125,8 @@ func receiveQueued[Element any](ctx context.Context, s *scan, source <-chan Elem
 // stream needs none, because it can wait for its receiver.
 func (s *scan) chooseAdmission() chan struct{} {
 	switch pool := s.server.workers; {
+	case s.maskSlot != nil:
+		return s.maskSlot
 	case s.program.IsLookup() || s.program.Task.Operation == plan.OperationStream || time.Duration(s.busyNanoseconds.Load()) < briefScanDuration:
 		return nil
 	case time.Duration(s.busyNanoseconds.Load()) < longScanDuration*time.Duration(cap(pool.buffers)):

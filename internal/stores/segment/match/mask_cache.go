@@ -23,6 +23,8 @@ type Mask struct {
 	OnWork func()
 	// GetLaterPredicate returns the predicate without its Mask, and with only the candidates of the tombstones in (sequence, ViewStamp.Sequence], which is not empty.
 	GetLaterPredicate func(sequence logpos.Sequence) (*Predicate, error)
+	// GetNewest, unless nil, returns the predicate with the same rules for the newest tombstones, or nil if there are no later ones.
+	GetNewest func() (*Predicate, error)
 }
 
 // maskState belongs to a FilePredicate with a Mask.
@@ -32,6 +34,34 @@ type maskState struct {
 	pageCount atomic.Int64
 	// later holds the results of getLaterPredicate by their sequence.
 	later sync.Map
+	// pagePredicate is the last result of getPagePredicate.
+	pagePredicate atomic.Pointer[FilePredicate]
+}
+
+// bindNewestPredicate returns p with the newest tombstones. A read does its work for those, which a scrub may
+// apply too, so that the result serves every read that has queued. It requires the read lock.
+func (p *FilePredicate) bindNewestPredicate(f *segment.File) (*FilePredicate, error) {
+	if p.Mask.GetNewest == nil {
+		return p, nil
+	}
+	predicate, err := p.Mask.GetNewest()
+	if predicate == nil {
+		return p, err
+	}
+	// A sweep may have replaced the cache of p, which later reads would not see.
+	newest := BindPredicate(predicate)
+	p.masking.cache.Store(getMaskCache(f, newest))
+	return newest, nil
+}
+
+// getPagePredicate returns one result of bindNewestPredicate for all pages, until a page has a later result at knownSequence.
+func (p *FilePredicate) getPagePredicate(f *segment.File, knownSequence logpos.Sequence) (newest *FilePredicate, err error) {
+	if newest = p.masking.pagePredicate.Load(); newest == nil || newest.Mask.ViewStamp.Sequence < knownSequence {
+		if newest, err = p.bindNewestPredicate(f); err == nil {
+			p.masking.pagePredicate.Store(newest)
+		}
+	}
+	return newest, err
 }
 
 // getLaterPredicate returns p for only the candidates of its tombstones after sequence.
@@ -185,8 +215,15 @@ func (c *maskCache) searchIndexes(f *segment.File, predicate *FilePredicate, isW
 // listMaskedPages returns the sorted pages that can hold a candidate of predicate, which has a Mask. It requires the read lock.
 func listMaskedPages(f *segment.File, predicate *FilePredicate) ([]uint32, error) {
 	cache := getMaskCache(f, predicate)
-	if err := cache.searchIndexes(f, predicate, func(*Predicate) bool { return true }); err != nil {
-		return nil, err
+	if cache.getSearchedSequence() < predicate.Mask.ViewStamp.Sequence {
+		newest, err := predicate.bindNewestPredicate(f)
+		if err != nil {
+			return nil, err
+		}
+		cache = getMaskCache(f, newest)
+		if err := cache.searchIndexes(f, newest, func(*Predicate) bool { return true }); err != nil {
+			return nil, err
+		}
 	}
 	cache.mutex.Lock()
 	numbers := make([]uint32, 0, len(cache.hitSequences))
@@ -258,7 +295,7 @@ func StoreMaskSummary(f *segment.File, e *Evaluator, p *page.Page, predicate *Fi
 
 // filterMaskedRows is FilterRows for a predicate with a Mask. It examines only the rows without a known result.
 func filterMaskedRows(f *segment.File, e *Evaluator, p *page.Page, selected []uint16, predicate *FilePredicate, expected bool) ([]uint16, error) {
-	cache, sequence := getMaskCache(f, predicate), predicate.Mask.ViewStamp.Sequence
+	cache := getMaskCache(f, predicate)
 	// A scan of few pages tests all of their rows, and a longer one searches the indexes once that is cheaper.
 	if readCount := predicate.masking.pageCount.Add(1); readCount&(readCount-1) == 0 {
 		if err := cache.searchIndexes(f, predicate, func(later *Predicate) bool {
@@ -268,7 +305,7 @@ func filterMaskedRows(f *segment.File, e *Evaluator, p *page.Page, selected []ui
 			return nil, err
 		}
 	}
-	known, hitSequence := cache.findPage(p.Number, p.Entry.Extent, sequence)
+	known, hitSequence := cache.findPage(p.Number, p.Entry.Extent, predicate.Mask.ViewStamp.Sequence)
 	if hitSequence == 0 && expected {
 		return selected[:0], nil
 	} else if hitSequence == 0 {
@@ -277,32 +314,42 @@ func filterMaskedRows(f *segment.File, e *Evaluator, p *page.Page, selected []ui
 	if known == nil {
 		known = &pageMask{extent: p.Entry.Extent, erased: newRowSet(len(p.Rows)), kept: newRowSet(len(p.Rows))}
 	}
-	// A stale result stays valid for the rows that are no candidates of the later tombstones.
-	isStale := known.sequence < hitSequence
-	if isStale || slices.ContainsFunc(selected, known.lacksRow) {
-		result := &pageMask{extent: known.extent, sequence: sequence, erased: slices.Clone(known.erased), kept: slices.Clone(known.kept)}
-		var err error
-		if isStale {
-			e.unknown = slices.DeleteFunc(page.SelectAll(e.unknown, p), func(index uint16) bool { return !known.kept.contains(index) })
-			clear(result.kept)
-			err = e.classifyUnknownRows(f, p, predicate, known.sequence, result)
-		}
+	if known.sequence < hitSequence || slices.ContainsFunc(selected, known.lacksRow) {
+		newest, err := predicate.getPagePredicate(f, known.sequence)
 		if err == nil {
-			e.unknown = slices.DeleteFunc(append(e.unknown[:0], selected...), func(index uint16) bool { return !known.lacksRow(index) })
-			err = e.classifyUnknownRows(f, p, predicate, predicate.Mask.FileStamp.Sequence, result)
+			known, err = e.extendPageMask(f, p, selected, newest, known)
 		}
 		if err != nil {
 			return nil, err
 		}
-		// A summary covers the whole page. After an edit, rows outside selected have not met the later tombstones.
-		if e.unknown = page.SelectAll(e.unknown, p); slices.Equal(result.erased, known.erased) && !slices.ContainsFunc(e.unknown, result.lacksRow) {
-			result.summary = known.summary
-		}
-		cache.storePage(f, p.Number, result)
-		known = result
 	}
 	e.lastMask = known
 	return slices.DeleteFunc(selected, func(index uint16) bool { return known.erased.contains(index) != expected }), nil
+}
+
+// extendPageMask stores and returns known with the result of predicate for the selected rows of the loaded page p.
+func (e *Evaluator) extendPageMask(f *segment.File, p *page.Page, selected []uint16, predicate *FilePredicate, known *pageMask) (_ *pageMask, err error) {
+	cache, sequence := getMaskCache(f, predicate), predicate.Mask.ViewStamp.Sequence
+	result := &pageMask{extent: known.extent, sequence: sequence, erased: slices.Clone(known.erased), kept: slices.Clone(known.kept)}
+	// A stale result stays valid for the rows that are no candidates of the later tombstones.
+	if _, hitSequence := cache.findPage(p.Number, known.extent, sequence); known.sequence < hitSequence {
+		e.unknown = slices.DeleteFunc(page.SelectAll(e.unknown, p), func(index uint16) bool { return !known.kept.contains(index) })
+		clear(result.kept)
+		err = e.classifyUnknownRows(f, p, predicate, known.sequence, result)
+	}
+	if err == nil {
+		e.unknown = slices.DeleteFunc(append(e.unknown[:0], selected...), func(index uint16) bool { return !known.lacksRow(index) })
+		err = e.classifyUnknownRows(f, p, predicate, predicate.Mask.FileStamp.Sequence, result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// A summary covers the whole page. After an edit, rows outside selected have not met the later tombstones.
+	if e.unknown = page.SelectAll(e.unknown, p); slices.Equal(result.erased, known.erased) && !slices.ContainsFunc(e.unknown, result.lacksRow) {
+		result.summary = known.summary
+	}
+	cache.storePage(f, p.Number, result)
+	return result, nil
 }
 
 // classifyUnknownRows adds the rows of e.unknown to result. The tombstones through sequence neither erase nor edit them.

@@ -28,6 +28,9 @@ type PageSummary struct {
 // still counts. As items of the plan, such pages are shared among the workers, and other reads run between them.
 const maskedPageBit = 1 << 31
 
+// IsMaskedPage reports whether p is read only for its erased rows.
+func (p *PageSummary) IsMaskedPage() bool { return p.Number&maskedPageBit != 0 }
+
 // pageVisitor passes on the pages whose entries admit a selected row.
 type pageVisitor struct {
 	scan        *Scan
