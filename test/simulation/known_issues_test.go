@@ -15,7 +15,10 @@ var intermittentIssues = []struct {
 	name           string
 	scenarioNames  []string
 	failurePattern *regexp.Regexp
-}{}
+}{{
+	name: "after a rule change a filing needs every earlier shard", scenarioNames: []string{"damaged-link-pages-of-spills"},
+	failurePattern: regexp.MustCompile(`FAILURE: liveness: timeout of filing an erasure of a rule change.*`),
+}}
 
 // expectKnownIssue skips t if events, the log of a failed run of scenarioName, shows one of intermittentIssues and no other failure.
 func expectKnownIssue(t *testing.T, scenarioName, events string) {

@@ -80,6 +80,19 @@ func TestFilingIsRefusedWhileItsOwnerSearchFails(t *testing.T) {
 	})
 }
 
+func TestFilingIsAcceptedWhileItsOwnerSearchFails(t *testing.T) {
+	var violation error
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		c.finder.setOwnerSearch(fakeOwnerSearch{failure: errors.New("shard 7 has no copy")})
+		c.finder.isBlocked.Store(true)
+		c.nodes[3].addAlias(t)
+		if _, violation = c.nodes[3].ledger.File(t.Context(), makeRequests(0, 1), ""); violation != nil && !status.Is(violation, status.Unavailable) {
+			t.Fatalf("File() = %v, expected nil or %s", violation, status.Unavailable)
+		}
+	})
+	require.ExpectFailure(t, "after a rule change a filing needs every earlier shard", violation)
+}
+
 func TestRetriesOfALargeFilingShareOneOwnerSearch(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		node, requests := c.nodes[3], makeRequests(0, 3000)
