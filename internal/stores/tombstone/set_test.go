@@ -283,7 +283,7 @@ func TestCheckMakesNoRemoteCall(t *testing.T) {
 	const prefix = "github.com/torvik/tombline/internal/"
 	allowed := []string{
 		"base/platform", "base/status", "base/watermark", "base/codec", "base/layout", "base/logpos", "base/cluster", "base/diskspace", "base/settings", "base/version", "base/buildinfo",
-		"base/phasetrace", "records/record", "records/subject", "records/wire", "records/link", "records/otlp",
+		"base/phasetrace", "base/regexsize", "records/record", "records/subject", "records/wire", "records/link", "records/otlp",
 	}
 	for _, name := range append([]string{"stores/tombstone"}, allowed...) {
 		info, err := build.ImportDir("../../"+name, 0)
