@@ -10,6 +10,10 @@ import (
 // MaxPartitionCount leaves each partition 16 slots.
 const MaxPartitionCount = cluster.SlotCount / 16
 
+// maxNodeReplicaCount bounds the mean number of log replicas, and of storage replicas, with which new partitions leave a node.
+// Each has files, tasks and a part of every heartbeat. journal/bugs/more-partitions-than-the-nodes-carry.md has the measurements.
+const maxNodeReplicaCount = 256
+
 // One in spareDivisor collectors of a new cluster leads no partition, and takes the leadership
 // that another has lost. journal/decisions/spare-collectors.md has the measurements.
 const spareDivisor = 7
@@ -21,19 +25,24 @@ func AddPartitions(input Input, count int) (Plan, error) {
 	p := newPlanner(input)
 	oldCount := len(p.partitions)
 	var pools []*pool
+	maxCount := MaxPartitionCount
 	for _, k := range p.listKinds() {
 		pool := p.newPool(k)
 		if len(pool.candidates) < k.replicaCount {
 			return Plan{}, status.Errorf(status.Conflict, "a partition needs %d nodes with the %s role, but %d are available", k.replicaCount, k.role, len(pool.candidates))
 		}
-		pools = append(pools, pool)
+		pools, maxCount = append(pools, pool), min(maxCount, maxNodeReplicaCount*len(pool.candidates)/k.replicaCount)
 	}
 	if count == 0 {
 		collectorCount := len(pools[0].candidates)
-		count = min(collectorCount-collectorCount/spareDivisor, MaxPartitionCount)
+		count = min(collectorCount-collectorCount/spareDivisor, maxCount)
 	}
 	if count < oldCount || count > MaxPartitionCount {
 		return Plan{}, status.Errorf(status.InvalidArgument, "count is %d, expected between the current %d and %d", count, oldCount, MaxPartitionCount)
+	}
+	if count > max(maxCount, oldCount) {
+		return Plan{}, status.Errorf(status.InvalidArgument, "count is %d, expected at most %d: a node takes %d log replicas and as many storage replicas, so add collectors or storage nodes first",
+			count, maxCount, maxNodeReplicaCount)
 	}
 	for index := oldCount; index < count; index++ {
 		p.partitions = append(p.partitions, cluster.Partition{ID: cluster.PartitionID(index)})

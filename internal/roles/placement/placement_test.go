@@ -55,6 +55,21 @@ func TestFirstPlacementNeedsThreeCollectors(t *testing.T) {
 	}
 }
 
+func TestPartitionsBeyondTheCapacityOfTheNodesAreRefused(t *testing.T) {
+	m := newModel(t, 1, 3, 0)
+	requireRefusal := func(count int) {
+		t.Helper()
+		if _, err := AddPartitions(m.Input, count); !status.Is(err, status.InvalidArgument) {
+			t.Errorf("AddPartitions(%d) = %v, expected an invalid argument", count, err)
+		}
+	}
+	requireRefusal(MaxPartitionCount)
+	m.addPartitions(maxNodeReplicaCount)
+	requireRefusal(maxNodeReplicaCount + 1)
+	m.addNode()
+	m.addPartitions(maxNodeReplicaCount + 1)
+}
+
 func TestGrowthRebalancesReplicasLeadersAndSlots(t *testing.T) {
 	m := newModel(t, 1, 3, 0)
 	m.addPartitions(6)
