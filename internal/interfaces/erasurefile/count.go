@@ -5,10 +5,13 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/fanout"
 	"github.com/torvik/tombline/internal/roles/query"
@@ -16,10 +19,31 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
-const maxConcurrentCountCalls = 4
+const (
+	maxConcurrentCountCalls = 4
+	// A node counts for one request on every second core, and for at least minCountSlotCount. Others wait up to countSlotTimeout.
+	minCountSlotCount = 4
+	countSlotTimeout  = 10 * time.Second
+)
+
+func getCountSlotCount() int { return max(platform.GetCoreCount()/2, minCountSlotCount) }
+
+// acquireCountSlot precedes the registration of the reader, so that a waiting request delays no erasure.
+func (h *handler) acquireCountSlot(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, countSlotTimeout)
+	defer cancel()
+	if h.countSlots.Acquire(ctx) != nil {
+		return status.Errorf(status.Unavailable, "this node is counting for %d other dry runs, of which none has ended in %s: try again later", getCountSlotCount(), countSlotTimeout)
+	}
+	return nil
+}
 
 // countRows sets the counts and the UndeclaredKeys of each of rows, and with findsRelated its Related.
 func (h *handler) countRows(r *http.Request, rows []acceptedRow, findsRelated bool) error {
+	if err := h.acquireCountSlot(r.Context()); err != nil {
+		return err
+	}
+	defer h.countSlots.Release()
 	response, err := h.readers.Begin(r)
 	if err != nil {
 		return err

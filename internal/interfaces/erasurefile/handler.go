@@ -32,6 +32,7 @@ type handler struct {
 	finder        *discovery.Finder
 	readers       *reader.Registry
 	riderServices *riderservice.Client
+	countSlots    platform.Semaphore
 	// A large request holds one of largeFileSlots from before its upload. A small one
 	// takes one of smallFileSlots after it, so that no slow client delays it.
 	largeFileSlots, smallFileSlots platform.Semaphore
@@ -42,6 +43,7 @@ type handler struct {
 func Register(mux *api.Mux, ledger *erasure.Client, engine *execute.Engine, finder *discovery.Finder, readers *reader.Registry, riderServices *riderservice.Client) {
 	h := &handler{mux: mux, ledger: ledger, engine: engine, finder: finder, readers: readers, riderServices: riderServices, parseBudget: newParseBudget()}
 	h.largeFileSlots, h.smallFileSlots = platform.NewSemaphore(maxConcurrentFileCount), platform.NewSemaphore(maxConcurrentFileCount)
+	h.countSlots = platform.NewSemaphore(getCountSlotCount())
 	mux.Handle("POST /api/v1/erasures/file", api.ScopeErase, func(w http.ResponseWriter, r *http.Request) error {
 		response, err := h.processFile(w, r)
 		if err != nil {
