@@ -1,6 +1,6 @@
 # Queued counts each masked a burst again
 
-**Found by** the measurement of [reads during a burst](reads-during-a-burst.md), which left counts of up to 28 s. **This is a partial fix:** no count failed afterwards, but the slowest still take 19 to 26 s.
+**Found by** the measurement of [reads during a burst](reads-during-a-burst.md), which left counts of up to 28 s. **This is a partial fix:** no count failed in its three runs, but the slowest still take 19 to 26 s, and a starved host can still make them time out.
 
 **Symptom.** `scripts/measure-erasure-burst --erasures 20000 --warmup 35` on three cores. At 150,000 records/s the slowest count took 3.5 s. At 187,000 and 220,000 the cores are saturated, and most counts took 20 to 30 s or timed out.
 
@@ -33,8 +33,9 @@ Goroutine dumps had up to 110 scans waiting for admission, and a patched build l
 | Turns, and the waiting hedge | 30, 25 | 0, 0 |
 | Also every sweep paced for 30 s, with longer pauses | 14, 16 | 0, 0 |
 | **Kept:** turns, no waiting hedge, and pacing only after a burst | 19, 26, 25 | 0, 0, 0 |
+| The same, and a hedge that wins avoids no node | 26, 31 | 0, 38 |
 
-The kept build was not run at 220,000.
+The kept build was not run at 220,000. The host stole 11% of the CPU in the very last run, and at most 3% in the others. The kept build would probably have failed there too.
 
 **Wrong guess.** I took the shared view for the whole fix. Alone it changed nothing, because the scans that would have profited never got their turn.
 
@@ -42,7 +43,7 @@ The kept build was not run at 220,000.
 
 ## What is left
 
-- **The second copy.** A hedge that wins makes its coordinator avoid the first node for 10 s, and on saturated nodes that happens by chance. The other replica then starts from nothing: 16 s in the run without hedges, where a count reached it for another reason, and no earlier count had taken over 6 s. Every node ends up masking both of its copies.
+- **The second copy.** A hedge that wins makes its coordinator avoid the first node for 10 s, and on saturated nodes that happens by chance. The other replica then starts from nothing: 16 s in the run without hedges, where a count reached it for another reason, and no earlier count had taken over 6 s. Every node ends up masking both of its copies. Removing that avoidance did not help: the hedges themselves mask them.
 - Extending the lists of tombstones is a sixth of the CPU of reads, as [before](../decisions/late-links-under-overload.md#what-is-left).
 - A count examines the pages that a sweep has replaced since its plan in one item, outside the turns.
 
