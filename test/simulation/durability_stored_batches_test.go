@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/layout"
+	"github.com/torvik/tombline/internal/commands/inspect"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
@@ -135,6 +136,62 @@ func loseStorageOfSplitTrace(i simulator.Injector) {
 	requireCount(i, newEventCount(bystanderName), childCount)
 }
 
+// loseStorageOfProtectedTraces destroys both storage disks while only the logs of several partitions have a vetoed and a shared trace.
+// Their subject is erased before the recovery, so its links are searched while the identities of the others await their resend.
+func loseStorageOfProtectedTraces(i simulator.Injector, isHolderStopped bool) {
+	i.Sleep(20 * time.Second)
+	description, storage := i.WaitUntilRepaired(), i.ListMachinesWithRole(cluster.RoleStorage)
+	leader, follower := findLogMachines(i)
+	const traceCount, childName, erasedValue = 6, "protected-child", "48213007"
+	newRow := func(trace int, text string) record.Row {
+		return record.Row{Signal: record.Logs, TraceID: [16]byte{7, 8, byte(trace)}, Time: 1, Body: protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), text)}
+	}
+	// The next truncations are then a whole interval away.
+	for number := range 12 {
+		deliverLogsTo(i, leader, fmt.Sprint("first", number), []record.Row{{Signal: record.Logs, Time: 1}})
+	}
+	i.Sleep(15 * time.Second)
+	// The even traces have a mention and its veto, and the odd ones 10 identities, each in its own batch.
+	for trace := range traceCount {
+		ownerCount, naming := 1, "user_"+erasedValue
+		if trace%2 == 1 {
+			ownerCount, naming = 9, "user.id="+erasedValue
+		}
+		for number := range ownerCount {
+			deliverLogsTo(i, leader, fmt.Sprint("owner", trace, "-", number), []record.Row{newRow(trace, fmt.Sprint("user.id=", 51000000+100*trace+number))})
+		}
+		child := newRow(trace, "child")
+		child.Name = []byte(childName)
+		deliverLogsTo(i, leader, fmt.Sprint("naming", trace), []record.Row{newRow(trace, naming)})
+		deliverLogsTo(i, leader, fmt.Sprint("child", trace), []record.Row{child})
+	}
+	startHolder := func() {}
+	if i.Sleep(300 * time.Millisecond); isHolderStopped {
+		startHolder = follower.HoldDown(simulator.StopKill)
+		i.Sleep(25 * time.Second)
+	}
+	i.Sleep(2200 * time.Millisecond)
+	restorePower, removedDisks := i.RemoveDisks(storage)
+	simulator.CombineEnds([]func(){restorePower, startHolder})()
+	i.Sleep(15 * time.Second)
+	erasureID := simulator.RuleChange{Injector: i}.FileErasure(inspect.Subject{Key: verify.SubjectKey, Value: erasedValue})
+	i.RecordErasureRequest(erasedValue)
+	i.Sleep(10 * time.Second)
+	i.AttestDisks(description, storage, removedDisks)
+	// The leaders refuse the resends until the search has ended.
+	var ends []func()
+	for _, collector := range i.ListMachinesWithRole(cluster.RoleCollector) {
+		ends = append(ends, simulator.SetFault(collector, &collector.Faults.IsLow, true))
+	}
+	i.Sleep(8 * time.Second)
+	i.RecoverPartitions(len(storage))
+	i.Sleep(20 * time.Second)
+	simulator.CombineEnds(ends)()
+	waitForReceipt(i, erasureID)
+	i.Sleep(10 * time.Second)
+	requireCount(i, newEventCount(childName), traceCount)
+}
+
 // loseShardsBesideStoppedLog destroys the disks of a row shard after a round has taken a batch, which the log of a stopped
 // follower still has. With isPartial other shards survive, and the batch has rows in each.
 func loseShardsBesideStoppedLog(i simulator.Injector, isPartial bool) {
@@ -199,6 +256,13 @@ func init() {
 	scenarios["lost-storage-of-a-split-trace"] = simulator.Scenario{
 		HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: loseStorageOfSplitTrace, HasFixedRules: true,
 		Configure: func(c *config.Config) { configureOnePartition(c); c.Partitions, c.RegroupInterval = 2, 0 },
+	}
+	for name, isHolderStopped := range map[string]bool{"lost-storage-of-protected-traces": false, "lost-storage-of-protected-traces-of-a-stopped-log": true} {
+		scenarios[name] = simulator.Scenario{
+			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true,
+			Run:       func(i simulator.Injector) { loseStorageOfProtectedTraces(i, isHolderStopped) },
+			Configure: func(c *config.Config) { configureOnePartition(c); c.Partitions, c.RegroupInterval = 3, 0 },
+		}
 	}
 	for name, lost := range map[string]lostStorageCase{
 		"lost-storage-beside-running-logs":    {},

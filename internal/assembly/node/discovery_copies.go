@@ -13,8 +13,13 @@ import (
 // discoveryCopies is the discovery.Copies and the regroup.Replicas of a node.
 type discoveryCopies struct{ *node }
 
-// ScanDerivedLinks covers the spills, the storage replicas and the shards.
+// ScanDerivedLinks covers the spills, the storage replicas and the shards, and the batches that logs keep for lost storage.
 func (c discoveryCopies) ScanDerivedLinks(traces []record.TraceDigest, visit func(rows []record.Row) error) error {
+	if c.collector != nil {
+		if err := c.collector.ScanKeptLinks(traces, visit); err != nil {
+			return err
+		}
+	}
 	return c.stores.ScanDerivedLinks(traces, visit)
 }
 

@@ -254,6 +254,20 @@ func (h *Host) OpenUnstoredLinks(ctx context.Context, partition cluster.Partitio
 	return current.OpenUnstoredLinks(ctx, traceHashes)
 }
 
+// ScanKeptLinks visits the result of recovery.OverwriteRepair.ListKeptLinks for each log replica.
+func (h *Host) ScanKeptLinks(traces []record.TraceDigest, visit func(rows []record.Row) error) error {
+	for _, r := range h.replicas.List() {
+		rows, err := r.overwrites.ListKeptLinks(traces)
+		if err == nil {
+			err = visit(rows)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Acknowledge implements replicaset.Consumer. It also applies the spill quota.
 func (h *Host) Acknowledge() []cluster.Acknowledgement {
 	h.spillLimits.RefreshQuota()

@@ -74,6 +74,7 @@ type Finder struct {
 	leaderLatencies    leaderLatencies
 	bufferedTraceCount int
 	outdatedOffsets    atomic.Pointer[outdatedOffsets]
+	lastLoss           atomic.Pointer[lossObservation]
 }
 
 // NewFinder returns a Finder.

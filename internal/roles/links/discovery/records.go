@@ -175,7 +175,7 @@ func (e *evidence) listValues(key record.KeyID) []record.Owner {
 
 // mayLackLinkRows reports whether an erased value of a trace may be in no link row under the layout pinned.
 func (p *pass) mayLackLinkRows(pinned *layout.Layout) bool {
-	return p.History.OutdatedThrough != 0 || p.isDerived || p.summaries.summarizeLayout(pinned).hasLostLinks ||
+	return p.History.OutdatedThrough != 0 || p.isDerived || p.summaries.summarizeLayout(pinned).hasLostLinks || p.hasRecentLoss() ||
 		slices.ContainsFunc(p.Map.Partitions, func(placement cluster.Partition) bool { return len(placement.AcceptedDamage) > 0 })
 }
 

@@ -36,7 +36,7 @@ type SharedTraceStore interface {
 // addRemovedValues completes the summaries of the sorted traces with the values whose records are removed and have no link row.
 func (p *pass) addRemovedValues(ctx context.Context, pinned *layout.Layout, traces []record.TraceDigest, summariesByTrace map[record.TraceDigest]*evidence) error {
 	selected, arrivals := p.selectErasedTraces(traces, summariesByTrace)
-	if selected != nil && (arrivals.first <= arrivals.last || p.summaries.summarizeLayout(pinned).hasLostLinks) {
+	if selected != nil && (arrivals.first <= arrivals.last || p.summaries.summarizeLayout(pinned).hasLostLinks || p.hasRecentLoss()) {
 		if err := p.readDerivedLinks(ctx, selected, summariesByTrace); err != nil {
 			return err
 		}

@@ -35,6 +35,7 @@ type OverwriteRepair struct {
 	storageDownAt atomic.Pointer[time.Time]
 	// shardDownAt, unless nil, is the last time at which every holder of a row shard was known to be down.
 	shardDownAt atomic.Pointer[time.Time]
+	keptLinks   keptLinks
 }
 
 // OpenOverwriteRepair loads the overwritten entries of the replica in directory.
@@ -92,6 +93,7 @@ func (o *OverwriteRepair) FindOverwrittenOffset(terms partitionrpc.Terms) (lowes
 func (o *OverwriteRepair) Run() {
 	for o.Uncommitted.changed.WaitUntil(o.log.Context, o.HasEntries) == nil {
 		finished, err := o.resendOverwritten(o.Uncommitted.listEntries())
+		o.retainResentLinks(finished)
 		removalError := o.Uncommitted.removeEntries(finished)
 		o.log.Group.WriteErrors().RecordResult("removal of overwritten entries", removalError)
 		var scrubError error

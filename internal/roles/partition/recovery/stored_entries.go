@@ -72,6 +72,7 @@ func (o *OverwriteRepair) RunStorageWatch(logDirectory string) {
 	}
 	knownLosses := listLosses(o.log.GetPlacement())
 	for isKept := false; platform.Sleep(o.log.Context, storagePollInterval) == nil; {
+		o.keptLinks.removeExpiredRows()
 		placement := o.log.GetPlacement()
 		if losses := listLosses(placement); !slices.Equal(losses, knownLosses) && o.KeepLoggedBatches(logDirectory) == nil {
 			knownLosses = losses
