@@ -15,6 +15,6 @@ The other: after a total loss the retry of a batch is stored whole, so the holde
 
 **Cost.** In that case a retry gets its first response, and the other [conditions of a restoration](retry-of-a-partly-lost-batch.md) apply to it.
 
-**What is left.** If one row has reached a surviving shard, the loss is an ordinary partial one, and the holder leaves out the records without an owner whose links are lost. Seed 4 of the scenario shows that, and fails the check, which excuses no record of a failed run.
+**What is left.** If one row has reached a surviving shard, the loss is an ordinary partial one, and the holder leaves out the records without an owner whose links are lost. Seed 4 of the scenario shows that, and fails the check, which excuses no record of a failed run. [A review](../measurements/review-of-the-checks-for-kept-batches.md#seed-4) found the product at fault, and made it a known issue.
 
 **Test.** `last-copy-in-a-failed-first-round` counted 0 of 400 records before.

@@ -49,4 +49,8 @@ func init() {
 			c.Partitions, c.Window, c.RegroupInterval, c.RepairDelay = 1, time.Hour, 10*time.Second, time.Second
 		},
 	}
+	// With this seed, a round opens the next window before the recovery.
+	beforeWindow := scenarios["last-copy-in-a-failed-first-round"]
+	beforeWindow.Seed = 4
+	scenarios["last-copy-in-a-failed-round-before-a-surviving-window"] = beforeWindow
 }

@@ -18,6 +18,9 @@ var intermittentIssues = []struct {
 }{{
 	name: "after a rule change a filing needs every earlier shard", scenarioNames: []string{"damaged-link-pages-of-spills"},
 	failurePattern: regexp.MustCompile(`FAILURE: liveness: timeout of filing an erasure of a rule change.*`),
+}, {
+	name: "a failed run omits records with a trace if the window after their lost one survives", scenarioNames: []string{"last-copy-in-a-failed-round-before-a-surviving-window"},
+	failurePattern: regexp.MustCompile(`FAILURE: history, which starts at [^ ]+ \[missing_record: `),
 }}
 
 // expectKnownIssue skips t if events, the log of a failed run of scenarioName, shows one of intermittentIssues and no other failure.
