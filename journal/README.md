@@ -40,6 +40,7 @@ A problem, the options with their numbers, and the choice.
 - [The erasure ledger and completion](decisions/erasure-ledger.md)
 - [The erasure package is split by job](decisions/erasure-package-split.md)
 - [Erasures and sweeps among 100 storage nodes](decisions/erasure-time-at-scale.md)
+- [Erasures wait for space at their source](decisions/erasures-wait-for-space.md)
 - [Erasing an exemplar without its data point](decisions/exemplar-erasure.md)
 - [Export parts](decisions/export-parts.md)
 - [Speed of exports](decisions/export-speed.md)
@@ -60,6 +61,7 @@ A problem, the options with their numbers, and the choice.
 - [Searches and counts of the last hour](decisions/last-hour-queries.md)
 - [Finding a late leader by its real appends](decisions/late-leaders.md)
 - [Erased senders still doubled the acknowledgement time](decisions/late-link-acknowledgements.md)
+- [Late links during the upgrade scan](decisions/late-links-during-the-upgrade-scan.md)
 - [Late links under overload](decisions/late-links-under-overload.md)
 - [A child span that was queryable after its root was dropped](decisions/late-links.md)
 - [Ledger backup](decisions/ledger-backup.md)
@@ -104,6 +106,7 @@ A problem, the options with their numbers, and the choice.
 - [When a response stops being a copy](decisions/reader-consumer.md)
 - [Reading partitions and shards](decisions/reads-over-shards.md)
 - [Reads start with the spill while storage lags](decisions/reads-while-storage-lags.md)
+- [Refusing deposits does not protect the disk reserve](decisions/refusal-of-deposits.md)
 - [Regrouping stored rows by owner](decisions/regrouping.md)
 - [Counting the records that an erasure removes](decisions/removal-count.md)
 - [Live traffic beside a replay storm](decisions/replay-storm.md)
@@ -132,7 +135,9 @@ A problem, the options with their numbers, and the choice.
 - [The cluster simulation](decisions/simulation.md)
 - [A slow collector, for clients that cannot steer](decisions/slow-collectors.md)
 - [Spare collectors and chains of handovers](decisions/spare-collectors.md)
+- [The node splits the oversized request of a gateway](decisions/split-at-the-node.md)
 - [Evidence that a running node cannot do its work](decisions/stalled-links.md)
+- [Which stalls of reads and filings can be fixed](decisions/stalls-of-reads-and-filings.md)
 - [Matching subjects](decisions/subject-matcher.md)
 - [Superseded control logs and rival recoveries](decisions/superseded-control-logs.md)
 - [How a recovery gets the copies outside its seed](decisions/surviving-copies.md)
@@ -178,6 +183,7 @@ Benchmarks, fault campaigns and reviews.
 - [Queries for an incident](measurements/incident-queries.md)
 - [What the independent checks covered](measurements/independent-checks.md)
 - [The last tuning of the write path](measurements/last-tuning.md)
+- [The leads of 0.4.0](measurements/leads-of-0.4.0.md)
 - [What our libraries, protocols and kernel require](measurements/library-obligations.md)
 - [The cost of matcher 5](measurements/matcher-version-5.md)
 - [One-core machines, after credits, delegates and rounds as tasks](measurements/one-core-machines.md)
@@ -236,6 +242,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Two commands reported success without their work](bugs/commands-report-false-success.md)
 - [Links read the horizon of a node's file](bugs/committed-link-horizon.md)
 - [A cluster without its ledger completed erasures and reported healthy writes](bugs/completion-without-ledger.md)
+- [Concurrent dry runs all timed out](bugs/concurrent-dry-runs-all-time-out.md)
 - [Configured rules came too late, or stopped an upgraded cluster](bugs/configured-rules-at-start.md)
 - [The rules of a configuration file were ignored](bugs/configured-rules-were-ignored.md)
 - [A query could return a linked record at an offset that a rollback used again](bugs/confirmed-offsets-after-a-rollback.md)
@@ -254,6 +261,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`veto-before-value-pattern` counted a record before it had to be queryable](bugs/count-before-the-record-was-queryable.md)
 - [A count included an erased record](bugs/count-of-an-erased-record.md)
 - [A count returned a late-linked record](bugs/count-returned-a-late-linked-record.md)
+- [Queued counts each masked a burst again](bugs/counts-repeat-the-mask-of-a-burst.md)
 - [Token and CA files with a byte order mark were refused](bugs/credential-files-with-a-byte-order-mark.md)
 - [One cut link blocked every erasure](bugs/cut-link-blocks-erasures.md)
 - [A collector that cannot reach storage](bugs/cut-off-collector.md)
@@ -306,6 +314,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An erasure destroyed the last evidence of a damaged link](bugs/erasure-before-link-recovery.md)
 - [An erasure during the upgrade scan kept and removed the wrong records](bugs/erasure-during-the-upgrade-scan.md)
 - [Large erasure files beside other load got a node killed](bugs/erasure-files-beside-other-limits.md)
+- [A burst of erasures in a storage outage filled the disks of the controllers](bugs/erasure-fills-the-disks-of-the-controllers.md)
 - [An erasure is listed twice after two rollbacks](bugs/erasure-listed-twice-after-rollbacks.md)
 - [An erasure that was open at the upgrade left linked records](bugs/erasure-open-at-the-upgrade.md)
 - [An erasure under an exempt key did not follow its merge](bugs/erasure-under-a-merged-exempt-key.md)
@@ -314,6 +323,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A node that died during a response gave exit code 1 instead of 3](bugs/exit-code-of-an-interrupted-response.md)
 - [A full disk kept expired records](bugs/expiry-on-a-full-disk.md)
 - [Damaged export files](bugs/export-damage.md)
+- [A running export failed when its holder restarted](bugs/export-fails-with-its-holder.md)
 - [Erasures of other riders kept an export from being ready](bugs/export-filter-saturates.md)
 - [An export held records that were sent after its 202](bugs/export-holds-later-records.md)
 - [A running export kept a linked row behind an outdated veto](bugs/export-keeps-a-row-behind-an-outdated-veto.md)
@@ -352,7 +362,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The shipped gateway lost batches after its 200](bugs/gateway-loses-accepted-batches.md)
 - [A gateway never drained its backlog on a slow link](bugs/gateway-on-a-slow-link.md)
 - [A gateway that restarts with a full disk loses acknowledged batches](bugs/gateway-restart-with-full-disk.md)
-- [The gateway's split lost and duplicated logs (narrowed, still open)](bugs/gateway-splits-ordinary-requests.md)
+- [The gateway's split lost and duplicated logs](bugs/gateway-splits-ordinary-requests.md)
 - [A handover refused batches while the disk of the leader made progress](bugs/handover-during-several-slow-fsyncs.md)
 - [A handover from a slow disk refused the batches in flight](bugs/handover-of-a-slow-leader.md)
 - [Health was wrong after a controller election](bugs/health-after-election.md)
@@ -394,6 +404,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`recover` gave up records whose last copy is the run of a failed round](bugs/last-copy-in-a-failed-round.md)
 - [A write that kept failing was invisible, and nothing moved](bugs/lasting-write-errors.md)
 - [A new cluster started at version 1 if a controller registered late](bugs/late-controller-lowers-the-first-version.md)
+- [A late link during the upgrade scan erased another rider's trace](bugs/late-link-ignores-unscanned-values.md)
 - [A late link succeeds with fewer than two witnesses](bugs/late-link-with-one-witness.md)
 - [Link tombstones used up the disk reserve of storage nodes](bugs/late-links-fill-the-disk-reserve.md)
 - [A discovery erased a shared trace through a late marker](bugs/late-marker-in-a-pass.md)
@@ -454,6 +465,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A node that had missed a slot move refused batches without the controllers](bugs/missed-slot-move.md)
 - [A deleted log file stopped its partition](bugs/missing-log-file.md)
 - [`increase` dropped a delta series beside a cumulative one](bugs/mixed-temporality.md)
+- [A cluster accepted more partitions than its nodes carry](bugs/more-partitions-than-the-nodes-carry.md)
 - [A retry was stored twice if its slot moved during a recovery](bugs/moving-slot-loses-kept-tail.md)
 - [Columns, tags and logins counted as other riders, and a rider as a service](bugs/names-that-count-as-riders.md)
 - [A new storage replica waited for an unreachable peer before each segment](bugs/new-replica-behind-a-broken-link.md)
@@ -466,6 +478,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Another erasure removed the only evidence of a rider's link](bugs/other-erasure-loses-alias-link.md)
 - [Three effects of a rule change](bugs/outdated-identities-that-remain.md)
 - [An export kept linked records because of a value that is no identity any more](bugs/outdated-identity-in-an-export.md)
+- [A long window expired records from before a rule change without their links](bugs/outdated-records-of-a-long-window.md)
 - [Erasures removed shared traces from before a rule change](bugs/outdated-shared-traces.md)
 - [A restore that no witness saw took the last 100 ms](bugs/overwritten-acknowledged-batch.md)
 - [An overwritten batch blocked erasures on nearly full disks](bugs/overwritten-batch-on-full-disks.md)
@@ -618,6 +631,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Slow uploads of one token took the memory of all](bugs/slow-uploads-of-one-token.md)
 - [Slow uploads of two tokens, or of four erasure files, held up other senders](bugs/slow-uploads-of-several-senders.md)
 - [Slow uploads took every connection, and erasure requests got no response](bugs/slow-uploads-take-every-connection.md)
+- [Six small faults among the leads of 0.4.0](bugs/small-leads.md)
 - [A Raft snapshot failed when the leader dropped its spill](bugs/snapshot-after-a-drop.md)
 - [A controller installed the snapshot of another history](bugs/snapshot-hides-a-lost-history.md)
 - [`code>= 500` compared with the text " 500"](bugs/space-after-a-filter-operator.md)
