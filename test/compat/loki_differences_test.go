@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -175,16 +176,40 @@ func (f *fixture) testLokiDifferences(t *testing.T) {
 	t.Run("TraceIDOutsideTheIndex", f.testTraceIDOutsideTheIndex)
 }
 
-// The attribute traceId decides the trace of the record, so the lookup for its label trace_id misses it.
+// The label trace_id can come from a resource, or from an attribute while traceId decides the trace of the record.
 func (f *fixture) testTraceIDOutsideTheIndex(t *testing.T) {
-	attributes := formatAttributes("traceId", `"stringValue":`+formatTraceID(0x5a5a), "trace_id", `"stringValue":`+formatTraceID(0x6b6b))
-	f.sendJSON(t, client.SignalLogs, "two-ids", fmt.Sprintf(`{"timeUnixNano":%d,"body":{"stringValue":"first"},"attributes":%s}`, f.start.UnixNano(), attributes), 1)
-	if lines := f.evaluateLogQL(t, `{service_name="two-ids"} | trace_id=~`+formatTraceID(0x6b6b)); len(lines) != 1 {
-		t.Fatalf("the regular expression returns %q, expected 1 line", lines)
+	const traceID = "6b6b6b6b6b6b6b6b6b6b6b6b6b6b6b6b"
+	logs, sources := plog.NewLogs(), []string{"attribute", "field", "map", "resource"}
+	for _, source := range append(sources, "other field") {
+		group := logs.ResourceLogs().AppendEmpty()
+		group.Resource().Attributes().PutStr("service.name", "two-ids")
+		logRecord := group.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
+		logRecord.SetTimestamp(pcommon.NewTimestampFromTime(f.start))
+		logRecord.Body().SetStr(source)
+		switch source {
+		case "attribute":
+			logRecord.Attributes().PutStr("traceId", strings.Repeat("5a", 16))
+			logRecord.Attributes().PutStr("trace_id", traceID)
+		case "field":
+			logRecord.SetTraceID(pcommon.TraceID(slices.Repeat([]byte{0x6b}, 16)))
+		case "map":
+			logRecord.Attributes().PutEmptyMap("trace").PutStr("id", traceID)
+		case "resource":
+			group.Resource().Attributes().PutStr("trace.id", traceID)
+		default:
+			logRecord.SetTraceID(pcommon.TraceID(slices.Repeat([]byte{0x5a}, 16)))
+			logRecord.Attributes().PutStr("trace_id", traceID)
+		}
 	}
-	var violation error
-	if lines := f.evaluateLogQL(t, `{service_name="two-ids"} | trace_id=`+formatTraceID(0x6b6b)); len(lines) != 1 {
-		violation = fmt.Errorf("the equality returns %q, expected 1 line", lines)
+	body, err := (&plog.ProtoMarshaler{}).MarshalLogs(logs)
+	f.send(t, client.SignalLogs, body, err)
+	harness.WaitUntil(t, "the regular expression finds the lines", func() error {
+		if lines := f.evaluateLogQL(t, `{service_name="two-ids"} | trace_id=~"`+traceID+`"`); !slices.Equal(lines, sources) {
+			return fmt.Errorf("the lines are %q, expected %q", lines, sources)
+		}
+		return nil
+	})
+	if lines := f.evaluateLogQL(t, `{service_name="two-ids"} | trace_id="`+traceID+`"`); !slices.Equal(lines, sources) {
+		t.Errorf("the equality returns %q, expected %q", lines, sources)
 	}
-	require.ExpectFailure(t, "an equality on the label trace_id misses a line outside that trace", violation)
 }

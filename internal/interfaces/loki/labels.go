@@ -72,9 +72,6 @@ func getIDKey(label string) expression.Key {
 	return expression.Key{Name: label, IsLabel: label == labelTraceID}
 }
 
-// getTraceIndexKey returns the key of the trace of a record, which ingest can also take from an attribute.
-func getTraceIndexKey() expression.Key { return expression.Key{Name: expression.FieldTraceID} }
-
 func getBodyKey() expression.Key { return expression.Key{Name: "body"} }
 
 // getMetadataKey returns the key whose value expression.DecodeLogMetadata takes.
@@ -128,9 +125,6 @@ func newSelection(view *tombstone.View, conditions []condition, start, end int64
 		selection.Filters = append(selection.Filters, c.convertToFilter())
 		if c.label != "" && c.operator == expression.Equal && !c.isNumber && c.function == "" && !c.stages.overwrites(c.label) {
 			selection.Filters = compat.AppendSubjectFilter(selection.Filters, view, c.label, c.value)
-			if id, isID := expression.ParseTraceID(c.value); isID && id != [16]byte{} && c.label == labelTraceID && !c.stages.canSet(c.label) {
-				selection.Filters = append(selection.Filters, expression.Filter{Key: getTraceIndexKey(), Operator: expression.Equal, Value: c.value})
-			}
 		}
 	}
 	return selection
@@ -151,6 +145,8 @@ func (c condition) convertToFilter() expression.Filter {
 		filter.Key = c.stages.resolveComparedKey(c.label)
 	} else if c.label != "" {
 		filter.Key = c.stages.resolveKey(c.label)
+	} else if len(c.terms) > 0 {
+		filter.Key = newLastKey(c.stages.resolveTerms(c.terms)...)
 	} else if formatted := c.stages.resolveLine(); formatted != nil {
 		filter.Key = formatted[0]
 	}

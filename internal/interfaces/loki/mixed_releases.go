@@ -62,10 +62,6 @@ func adaptRequest(ctx context.Context, r *compat.Request, selection *query.Query
 func (d *downgrade) rewriteRequest(selection *query.Query, keys []*expression.Key) (unchanged []expression.Filter) {
 	var filters []expression.Filter
 	for _, filter := range selection.Filters {
-		// The trace index of that release lacks the IDs in attributes.
-		if filter.Key == getTraceIndexKey() {
-			continue
-		}
 		changeCount := d.changeCount
 		if filters = append(filters, d.rewriteFilter(filter)); d.changeCount == changeCount {
 			unchanged = append(unchanged, filter)

@@ -38,6 +38,8 @@ type condition struct {
 	stages pipeline
 	// alternatives, unless empty, replaces the other fields. All conditions of one of them must hold.
 	alternatives [][]condition
+	// terms, unless empty, replace the line by the last of them, which is absent if any is.
+	terms []term
 }
 
 // logQuery selects and transforms lines.
@@ -179,7 +181,7 @@ func (p *parser) parseLineFilter() {
 		case symbol[1] == '~':
 			regexes = append(regexes, "(?:"+p.parseRegex()+")")
 		case symbol[1] == '>':
-			regexes = append(regexes, p.parsePatternFilter())
+			filters = append(filters, p.parsePatternFilter(stages, isNegated))
 		case p.isAt("ip"):
 			filters = append(filters, p.parseAddressFilter(condition{stages: stages}, isNegated))
 		default:
@@ -200,22 +202,11 @@ func (p *parser) parseLineFilter() {
 	}
 	if len(filters) > 1 && !isNegated {
 		filters = []condition{{alternatives: slices.Collect(slices.Chunk(filters, 1))}}
+	} else if len(filters) == 1 && len(filters[0].alternatives) == 1 {
+		// Only a filter outside alternatives gives hints.
+		filters = filters[0].alternatives[0]
 	}
 	p.logs.conditions = append(p.logs.conditions, filters...)
-}
-
-// parsePatternFilter returns the regular expression of the lines that a pattern matches.
-func (p *parser) parsePatternFilter() string {
-	pattern := p.compileTerm(expression.FunctionPattern, p.current.text).compiled
-	if strings.Join(pattern.Captures, "") != "" {
-		p.fail("a pattern filter takes no named capture: write <_>")
-	}
-	p.expectKind(tokenString, "a string")
-	var literals []string
-	for _, literal := range pattern.Literals {
-		literals = append(literals, regexp.QuoteMeta(literal))
-	}
-	return anchorRegex(strings.Join(literals, ".+"))
 }
 
 // parseAddressFilter completes filter with the call of ip at the current token.

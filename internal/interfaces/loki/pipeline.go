@@ -151,12 +151,15 @@ func (p pipeline) resolveTerm(t term) expression.Key {
 	return key
 }
 
-func (p pipeline) resolveConcatenation(terms []term) expression.Key {
-	var keys []expression.Key
+func (p pipeline) resolveTerms(terms []term) (keys []expression.Key) {
 	for _, t := range terms {
 		keys = append(keys, p.resolveTerm(t))
 	}
-	return expression.NewComputedKey(expression.FunctionConcatenate, "", keys...)
+	return keys
+}
+
+func (p pipeline) resolveConcatenation(terms []term) expression.Key {
+	return expression.NewComputedKey(expression.FunctionConcatenate, "", p.resolveTerms(terms)...)
 }
 
 // resolveKey returns the key that holds the value of label after p.

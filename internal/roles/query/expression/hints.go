@@ -83,6 +83,23 @@ func (c *Condition) newAttributeHint() scan.AttributeHint {
 	}}
 }
 
+// findTraceLabelHint returns the hint of c if that compares the label trace_id of LogQL, which is the field
+// or else an attribute, with an ID. The trace index then lists the pages of the field, and the value filters the others.
+func (c *Condition) findTraceLabelHint() (_ scan.AttributeHint, found bool) {
+	id, isID := ParseTraceID(string(c.text))
+	if !isID || id == [16]byte{} || c.operator != Equal || c.isNegated || c.operandIsNumber || len(c.operands) != 2 ||
+		c.key.Computation.Function != FunctionFirst || c.operands[0].key != (Key{Name: FieldTraceID, IsLabel: true}) {
+		return scan.AttributeHint{}, false
+	}
+	onAttribute := *c
+	if onAttribute.Accessor = c.operands[1]; !onAttribute.needsAttribute() {
+		return scan.AttributeHint{}, false
+	}
+	hint := onAttribute.newAttributeHint()
+	hint.TraceID = &id
+	return hint, true
+}
+
 // getPrefilter returns that of the texts that pass c.
 func (c *Condition) getPrefilter() prefilter {
 	switch {
@@ -101,6 +118,8 @@ func (p *Pushdown) addContentHints() {
 	for _, c := range p.Conditions {
 		if c.needsAttribute() {
 			p.Selection.AttributeHints = append(p.Selection.AttributeHints, c.newAttributeHint())
+		} else if hint, found := c.findTraceLabelHint(); found {
+			p.Selection.AttributeHints = append(p.Selection.AttributeHints, hint)
 		} else if candidate := c.getPrefilter(); c.field != nil && c.key.Name == fieldBody && candidate.getMinLength() > body.getMinLength() {
 			body = candidate
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/torvik/tombline/internal/stores/segment/frame"
+	"github.com/torvik/tombline/internal/stores/segment/index/hashindex"
 	"github.com/torvik/tombline/internal/stores/segment/page"
 )
 
@@ -127,6 +128,20 @@ func (s *Scan) findCandidatePages() (numbers []uint32, isFiltered bool, _ error)
 	}
 	if err != nil {
 		return nil, false, err
+	}
+	for _, hint := range s.selection.AttributeHints {
+		if hint.TraceID == nil {
+			continue
+		}
+		tracePages, err := hashindex.FindTracePages(f, false, []uint64{page.HashRowTrace(s.selection.Signal, hint.TraceID, f.IndexKey)})
+		if err != nil {
+			return nil, false, err
+		}
+		for _, number := range tracePages {
+			if int(number) < len(results) {
+				results[number] = canMatch
+			}
+		}
 	}
 	err = f.ForEachPageEntry(summary.FirstPage, summary.EndPage, func(number uint32, entry *page.Entry) {
 		if result := results[number]; entry.Signal == s.selection.Signal && (result == canMatch || result == needsNestedKey && s.nested.canBeInRecords(entry)) {

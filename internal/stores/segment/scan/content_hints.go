@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"slices"
+
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 	"github.com/torvik/tombline/internal/stores/segment/encoding"
@@ -22,6 +24,8 @@ type AttributeHint struct {
 	Value []byte
 	// IsNested restricts the hint to the rows without one of Selection.NestedKeys in their scope, body or rest.
 	IsNested bool
+	// TraceID, unless nil, is a trace whose rows pass without the attribute. It is not zero.
+	TraceID *[16]byte
 }
 
 // forEachKeyValue visits the attributes of a KeyValueList until visit returns false, and reports whether it never did.
@@ -60,7 +64,30 @@ func newAttributeFilters(hints []AttributeHint) []attributeFilter {
 	return filters
 }
 
-// retainByAttribute returns those of selected that filter accepts. It requires the read lock.
+// retainByHint returns those of selected that filter accepts. It requires the read lock.
+func (s *Scan) retainByHint(buffer *PageBuffer, filter *attributeFilter, selected []uint16) ([]uint16, error) {
+	var inTrace []uint16
+	if p := &buffer.Page; filter.TraceID != nil {
+		if err := s.file.DecodeRows(p, page.ColumnTraceID, selected); err != nil {
+			return nil, err
+		}
+		traceID := page.SplitTraceID(filter.TraceID)
+		for _, row := range selected {
+			if p.Rows[row].TraceID == traceID {
+				inTrace = append(inTrace, row)
+			}
+		}
+	}
+	selected, err := s.retainByAttribute(buffer, filter, selected)
+	if err != nil || len(inTrace) == 0 {
+		return selected, err
+	}
+	selected = append(selected, inTrace...)
+	slices.Sort(selected)
+	return slices.Compact(selected), nil
+}
+
+// retainByAttribute is retainByHint without AttributeHint.TraceID.
 func (s *Scan) retainByAttribute(buffer *PageBuffer, filter *attributeFilter, selected []uint16) ([]uint16, error) {
 	p, hasMatch := &buffer.Page, false
 	if filter.Keys == nil || p.Entry.CanHaveAttribute(filter.keys) {

@@ -67,7 +67,7 @@ func (s *Scan) selectRows(buffer *PageBuffer, resourceFilter *symbolFilter, canH
 	}
 	for index := range s.attributes {
 		if filter := &s.attributes[index]; (!filter.IsNested || !canHaveNestedKey) && isDecoded(0) {
-			selected, err = s.retainByAttribute(buffer, filter, selected)
+			selected, err = s.retainByHint(buffer, filter, selected)
 		}
 	}
 	if textStart := len(p.Text); selection.FindInBodies != nil && len(selected) > page.MaxSparseRowCount && isDecoded(page.ColumnBody) {
