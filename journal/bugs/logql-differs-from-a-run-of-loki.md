@@ -24,10 +24,7 @@ Where Loki 3.5.8 contradicts its documentation, the documentation decides:
 - `a=~"x.*"` matches `qx`, although a matcher is anchored, and `|= "" or "x"` does not match every line.
 - `line_format "{{.__error__}}"` is empty.
 
-Where the documentation is silent, these stay open, and no fix was built. Each needs a new function with its probe, and it is unknown whether later releases of Loki keep them. `TestUndocumentedResultsOfLoki` has one case of each row.
+[Patterns, malformed JSON and empty captures](logql-patterns-and-malformed-json.md) follow Loki now, with these exceptions:
 
-| Construct | Loki 3.5.8 | Tombline |
-|---|---|---|
-| `\|>` | The first literal can be anywhere, and only the first occurrence of each literal counts | The pattern matches the whole line |
-| Malformed or unusual JSON | `json` accepts `05`, skips a value with a bad escape, takes a field `__error__`, and turns U+FFFD into a space. With a list, it reports leading white space and a malformed listed value | It reports the first two, skips the third and keeps the fourth. With a list, it reports neither |
-| An empty capture of `pattern` or `regexp` | A comparison fails on it. A rename of any empty label empties its target | It is absent |
+- `json` with a list, on a line with stray characters before a nested object or array (`{"a"::{"b":1}}`), or a backslash in a listed number or array. That is 3 to 42 of 2,500 lines with random defects, by the path. `TestUndocumentedResultsOfLoki` has one. It is not shown to be impossible.
+- Loki displays a label with an empty name for the key `""`. No query can name it.

@@ -8,7 +8,7 @@
 | `__error__` after such a comparison | A key that evaluates the filter from left to right | `FunctionConversionError`. It runs only for lines that have passed, and only if the query needs it |
 | A text under `unwrap` | A second scan when a bucket has fewer numbers than lines, which is common; or a sentinel | The least double as the sample, which the minimum shows. A label with that very value is refused too |
 | Series | The stages on the storage nodes; or groups by metadata, and by line after `json` or `logfmt`, to which the coordinator applies the stages | The second. A series then has the labels that a log query displays, from the same code. `sum by`, also over a scaled range, still groups only by its labels |
-| `trace_id` as an attribute | A scan; or the trace index, in which ingest now enters that attribute | The index. It misses a resource attribute `trace_id`, an attribute that contradicts the record's trace, and older records until the scan of the upgrade reaches them. That stays a known issue, although a scan would fix it: an equality on such an attribute took 59 ms of CPU over 300,000 lines, and the lookup 5 |
+| `trace_id` as an attribute | A scan; or the trace index, in which ingest now enters that attribute | The index. It misses a resource attribute `trace_id`, an attribute that contradicts the record's trace, and older records until the scan of the upgrade reaches them. That stays a known issue, although a scan would fix it: an equality on such an attribute took 59 ms of CPU over 300,000 lines, and the lookup 5. [Since fixed](../bugs/logql-trace-id-misses-lines.md) |
 | Replicas of 0.4.0 | Refuse each query with a changed function, `logfmt` among them; keep the old results; or probe | The request is rewritten for 0.4.0, and a search with limit 1 looks for a line on which the releases can differ. A probe may select too much |
 
 A range that needs all labels is always a 409 in a mixed cluster: 0.4.0 has no key for the metadata, and never gave those series. A coordinator of 0.4.0 keeps its own faults.

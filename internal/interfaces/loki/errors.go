@@ -11,6 +11,8 @@ import (
 const (
 	labelError        = "__error__"
 	labelErrorDetails = "__error_details__"
+	// errorField holds a parsed field with the name labelError. As in Loki, a log query displays it, but it is no error and no stage reads it.
+	errorField = "field " + labelError
 )
 
 // The values of labelError.

@@ -145,16 +145,21 @@ func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
 		}
 		d.addProbe("unwrap", matchLine(`^(?i:[-+]?(?:nan|inf|infinity|0x.*p.*|[\d.e+-]*\d_[\d_.e+-]*))$`))
 		return line
-	case expression.FunctionJSONError:
+	case expression.FunctionJSON, expression.FunctionJSONError:
 		c.Member = ""
-		d.addProbe("json", matchLine(`,\s*\}`), matchLine(`^\s*\{`))
+		d.addProbe("json", matchLine(`^\s*\{`), newJSONProbe(line))
+	case expression.FunctionJSONPathError:
+		d.addProbe("json with a list of fields", matchLine(`^\s*[{\["]`), newJSONPathProbe(line, c.Text))
+		return newFirstKey()
 	case expression.FunctionJSONEmpty:
 		// The label ends as the innermost key does, apart from punctuation.
 		name := strings.TrimRight(c.Text, "_")
 		d.addProbe("a numeric comparison", newTextFilter(line, expression.Contains, `""`), matchLine(name[strings.LastIndex(name, "_")+1:]+`[^"[:alnum:]]*"\s*:\s*""`))
 		return newFirstKey()
 	case expression.FunctionLogfmt:
-		d.addProbe("logfmt", newTextFilter(line, expression.Contains, `\`), matchLine(`(?s)\\'|="(?:[^"\\]|\\.)*[\x00-\x1f]`))
+		d.addProbe("logfmt", matchLine(`\\|\x{fffd}`), matchLine(`(?s)\\'|="(?:[^"\\]|\\.)*[\x00-\x1f]|`+invalidCharacter))
+	case expression.FunctionPattern, expression.FunctionRegexp:
+		d.addProbe("U+FFFD", matchLine(`\x{fffd}`))
 	case expression.FunctionDecolorize:
 		d.addProbe("decolorize", matchLine(`\x{9b}|\x1b(?:[^\[]|\[[0-9;:]*[^0-9;:mK])`))
 	case expression.FunctionContainsIP:
@@ -162,13 +167,52 @@ func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
 			d.addProbe("ip", newTextFilter(key, expression.Equal, "false"), matchLine(`:.*::|(?:[[:xdigit:]]*:){7}`))
 		}
 	case expression.FunctionJSONPath:
-		isMalformed := newTextFilter(expression.NewComputedKey(expression.FunctionJSONError, jsonError, line), expression.NotEqual, "")
-		opening := `^\s*\{`
-		if strings.HasPrefix(c.Text, "[") && !strings.HasPrefix(c.Text, `["`) {
-			opening = `^\s*\[`
-		}
-		d.addProbe("json with a list of fields", matchLine(opening), newTextFilter(key, expression.Equal, ""),
-			expression.Filter{Alternatives: [][]expression.Filter{{isMalformed}, {matchLine(`\}\s*[^\s,\]}]|^\s*\{[^{]*\}\s*\S|[^\s}\]]\s*$|NaN|Infinity`)}}})
+		d.addProbe("json with a list of fields", matchLine(`^\s*[{\["]`), newJSONPathProbe(line, c.Text))
 	}
 	return key
+}
+
+// invalidCharacter matches U+FFFD, a byte that is no UTF-8, and the escapes that can stand for one.
+const invalidCharacter = `\x{fffd}|\\u(?i:fffd|d[89a-f])`
+
+// truncatedObject matches an object of plain members that ends within a string.
+const truncatedObject = `^\{(?: ?"[\w.-]*": ?(?:"[ !#-\[\]-~]*"|[1-9]\d{0,17}|true|false|null),)* ?(?:"[\w.-]*": ?)?"[^"\\]*$`
+
+// newMalformedFilter selects the lines that the replica does not take for a JSON object. The parser
+// of 0.4.0 skips arrays, but its path function validates the whole line.
+func newMalformedFilter(line expression.Key) expression.Filter {
+	array := expression.NewComputedKey(expression.FunctionConcatenate, "",
+		expression.NewComputedKey(expression.FunctionConstant, "["), line, expression.NewComputedKey(expression.FunctionConstant, ",1]"))
+	return expression.Filter{Alternatives: [][]expression.Filter{
+		{newTextFilter(expression.NewComputedKey(expression.FunctionJSONError, jsonError, line), expression.NotEqual, "")},
+		{newTextFilter(expression.NewComputedKey(expression.FunctionJSONPath, "[1]", array), expression.NotEqual, "1")},
+	}}
+}
+
+// newJSONProbe selects the objects whose fields or errors the releases can read differently.
+func newJSONProbe(line expression.Key) expression.Filter {
+	return expression.Filter{Alternatives: [][]expression.Filter{
+		{newTextFilter(line, expression.Regex, invalidCharacter+`|,\s*\}`)},
+		{newMalformedFilter(line), newTextFilter(line, expression.NotRegex, truncatedObject)},
+	}}
+}
+
+// newJSONPathProbe is newJSONProbe for the value under path, which 0.4.0 reads only from a line that is valid as a whole.
+func newJSONPathProbe(line expression.Key, path string) expression.Filter {
+	matchLine := func(regex string) expression.Filter { return newTextFilter(line, expression.Regex, regex) }
+	opening, defect := `\{|"\s*:`, `\}\s*[^\s,\]}]|^\s*\{[^{]*\}\s*\S|[^\s}\]]\s*$|NaN|Infinity`
+	if strings.Contains(path, "]") {
+		// An upgraded replica does not look for a malformed member within an array.
+		defect += `|"\s*:\s*[^\s"{\[\d-]`
+	}
+	if strings.HasPrefix(path, "[") && !strings.HasPrefix(path, `["`) {
+		opening = `^\[`
+	}
+	isAbsent := newTextFilter(expression.NewComputedKey(expression.FunctionJSONPath, path, line), expression.Equal, "")
+	return expression.Filter{Alternatives: [][]expression.Filter{
+		{matchLine(`^\s|` + invalidCharacter)},
+		{matchLine(`^(?:"|\{.*[\]}]).*":`), isAbsent, newMalformedFilter(line)},
+		{matchLine(opening), isAbsent, newMalformedFilter(line)},
+		{matchLine(opening), isAbsent, matchLine(defect)},
+	}}
 }

@@ -87,7 +87,17 @@ func (p *parser) parseFieldParser(isJSON bool) {
 		if !isJSON {
 			path = string(expression.AppendFieldName(nil, path))
 		}
-		added.kind, added.labels, added.terms = stageExtract, append(added.labels, label), append(added.terms, p.compileTerm(function, path))
+		field := p.compileTerm(function, path)
+		if !isJSON {
+			// Loki sets one of the two labels, at random.
+			if field.member = expression.ListedField; slices.ContainsFunc(added.terms, func(t term) bool { return t.text == path }) {
+				p.fail("logfmt gives one field two labels: copy it with label_format")
+			}
+		} else if added.defects = append(added.defects, p.compileTerm(expression.FunctionJSONPathError, path)); len(added.defects) == 1 {
+			added.defects = slices.Insert(added.defects, 0, foreignLineStart)
+			added.defects[0].member = "start"
+		}
+		added.kind, added.labels, added.terms = stageExtract, append(added.labels, label), append(added.terms, field)
 		if len(added.labels) > maxFieldCount || slices.Contains(added.labels[:len(added.labels)-1], label) {
 			p.fail("a parser repeats a label or has more than " + strconv.Itoa(maxFieldCount))
 		}
@@ -97,8 +107,9 @@ func (p *parser) parseFieldParser(isJSON bool) {
 
 func (p *parser) parseCaptureParser(function expression.Function) {
 	added, capture := stage{kind: stageExtract}, p.compileTerm(function, p.current.text)
-	for _, name := range capture.compiled.Captures {
-		if capture.member = name; name != "" {
+	for index, name := range capture.compiled.Captures {
+		if capture.member = name; name != "" && len(added.labels) <= maxFieldCount {
+			p.setMatchRegex(&capture, index)
 			added.labels, added.terms = append(added.labels, name), append(added.terms, capture)
 		}
 	}
@@ -172,6 +183,9 @@ func (p *parser) parseLabelFormat() {
 			p.fail("label_format renames a label to itself")
 		} else {
 			added.argument = p.parseLabel()
+			if markers := p.logs.stages.listEmptyMarkers(added.argument); len(markers) > 0 && p.err == nil {
+				added.emptyArgument = &markerAccessor{key: newFirstKey(markers...)}
+			}
 		}
 		if added.label == labelError || added.argument == labelError {
 			p.fail("label_format cannot set or rename " + labelError)

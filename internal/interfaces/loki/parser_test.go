@@ -111,10 +111,13 @@ var invalidQueries = map[string]string{
 	`{a="a"}` + strings.Repeat("| label_format a=b", 5):                   "4 renamed",
 }
 
-// removeComparisons removes the stages that set the errors of numeric conditions, which TestPipelineErrors covers.
+// removeComparisons removes the stages that set the errors of numeric conditions, and the markers of renames, which TestPipelineErrors covers.
 func removeComparisons(stages pipeline) pipeline {
 	if stages = slices.DeleteFunc(slices.Clone(stages), func(s stage) bool { return s.kind == stageCompare }); len(stages) == 0 {
 		return nil
+	}
+	for index := range stages {
+		stages[index].emptyArgument = nil
 	}
 	return stages
 }

@@ -58,7 +58,9 @@ func (p *parser) parsePatternFilter(stages pipeline, isNegated bool) condition {
 	if last != "" {
 		addPart(false, "rest")
 	}
-	if isNegated {
+	if len(parts) == 1 {
+		return parts[0]
+	} else if isNegated {
 		return condition{alternatives: slices.Collect(slices.Chunk(parts, 1))}
 	}
 	return condition{alternatives: [][]condition{parts}}

@@ -47,6 +47,10 @@ type stage struct {
 	labels          []string
 	// terms has, for stageExtract, the value of each of labels.
 	terms []term
+	// defects has, for json with a list of fields, the terms of which one is present if the line gets jsonError.
+	defects []term
+	// emptyArgument is the result of listEmptyMarkers for the argument of a stageRename, or nil if that is empty.
+	emptyArgument *markerAccessor
 	// templateDistance is the number of stages before a stageFormatLabel whose effects its terms do not see.
 	templateDistance int
 	// neededFields is the Member of expression.FunctionJSONError for a stageJSON.
@@ -80,14 +84,18 @@ func (c *comparison) computeError(row *record.Row) string {
 }
 
 // foreignLineStart captures the first character of a line that starts no JSON object, array or string.
-// As in Loki, json with a list of fields reports only such a line.
-var foreignLineStart = new(parser).compileTerm(expression.FunctionRegexp, `^[ \t\r\n]*(?P<start>[^ \t\r\n{\["])`)
+// As in Loki, json with a list of fields reports only such a line, and one in which a listed value is malformed.
+var foreignLineStart = new(parser).compileTerm(expression.FunctionRegexp, `^(?P<start>[^{\["])`)
 
 // term is the value of label, or if that is empty the result of function for the line.
 type term struct {
 	label, text, member string
 	function            expression.Function
 	compiled            *expression.LineFunction
+	// matchRegex, for a capture, gives matchCapture a value in each line that sets it and is not empty.
+	matchRegex string
+	// isSetInEmptyLine is set for a capture of a regular expression that matches the empty line.
+	isSetInEmptyLine bool
 }
 
 func (s stage) isParser() bool { return s.kind <= stageExtract }
@@ -101,7 +109,7 @@ func (s stage) replacesFields() bool { return s.kind == stageExtract && s.parses
 
 func (s stage) removes(label string) bool {
 	return s.kind == stageDrop && label == s.label || s.kind == stageRename && label == s.argument ||
-		s.kind == stageKeep && label != labelError && !slices.Contains(s.labels, label)
+		s.kind == stageKeep && label != labelError && label != errorField && !slices.Contains(s.labels, label)
 }
 
 // findField returns the term of the field name of the parser s.
@@ -172,8 +180,8 @@ func (p pipeline) resolveKey(label string) expression.Key {
 	case last.kind == stageJSON && label == labelError:
 		return newFirstKey(earlier.resolveKey(label), earlier.resolveTerm(term{function: expression.FunctionJSONError, text: jsonError, member: last.neededFields}))
 	case last.parsesJSON() && label == labelError:
-		start := earlier.resolveTerm(term{function: foreignLineStart.function, text: foreignLineStart.text, member: "start"})
-		return newFirstKey(earlier.resolveKey(label), newLastKey(start, expression.NewComputedKey(expression.FunctionConstant, jsonError)))
+		defects := newFirstKey(earlier.resolveTerms(last.defects)...)
+		return newFirstKey(earlier.resolveKey(label), newLastKey(defects, expression.NewComputedKey(expression.FunctionConstant, jsonError)))
 	case last.kind == stageCompare && label == labelError:
 		return newFirstKey(earlier.resolveKey(label), last.comparison.getErrorKey())
 	case last.isParser() && label != labelError:
@@ -194,15 +202,19 @@ func (p pipeline) resolveKey(label string) expression.Key {
 	case last.removes(label):
 		return newFirstKey()
 	case last.kind == stageRename && label == last.label:
-		return newFirstKey(earlier.resolveKey(last.argument), earlier.resolveKey(label))
+		previous := earlier.resolveKey(label)
+		if last.emptyArgument != nil {
+			previous = newLastKey(newEmptinessKey(last.emptyArgument.key), previous)
+		}
+		return newFirstKey(earlier.resolveKey(last.argument), previous)
 	case last.kind == stageFormatLabel && label == last.label:
 		return earlier[:len(earlier)-last.templateDistance].resolveConcatenation(last.terms)
 	}
 	return earlier.resolveKey(label)
 }
 
-// keyNodeCounts has upper bounds on the keys that a result of resolveKey or resolveLine consists of.
-type keyNodeCounts struct{ label, errorLabel, line int }
+// keyNodeCounts has upper bounds on the keys that a result of resolveKey, resolveLine or listEmptyMarkers consists of.
+type keyNodeCounts struct{ label, errorLabel, line, markers int }
 
 func (k keyNodeCounts) countLabel(label string) int {
 	if label == labelError {
@@ -215,7 +227,7 @@ func (k keyNodeCounts) countCondition(c condition) int {
 	if c.function == expression.FunctionContainsIP {
 		return 2*k.countLabel(c.label) + k.errorLabel + 2
 	} else if c.isNumber {
-		return 2 * k.countLabel(c.label)
+		return k.countLabel(c.label) + k.markers + 1
 	}
 	return k.countLabel(c.label)
 }
@@ -237,11 +249,12 @@ func (p pipeline) countKeyNodes() keyNodeCounts {
 				counts.label = 2*counts.label + 2
 			}
 			counts.label += 5 + 2*counts.line
-			counts.errorLabel += 4 + counts.line
+			counts.errorLabel += 4 + max(len(s.defects), 1)*(1+counts.line)
+			counts.markers += 8 + 2*counts.line
 		case s.kind == stageRename:
-			counts.label = 2*counts.label + 1
+			counts.label, counts.markers = 2*counts.label+counts.markers+5, 2*counts.markers
 		case s.kind == stageFormatLabel:
-			counts.label = max(counts.label, termCount)
+			counts.label, counts.markers = max(counts.label, termCount), counts.markers+1
 		case s.kind == stageFormatLine:
 			counts.line = termCount
 		case s.kind == stageCompare:
@@ -273,6 +286,9 @@ func (p pipeline) setMonitor(monitor *expression.RegexMonitor) {
 		if s.comparison != nil {
 			s.comparison.monitor = monitor
 		}
+		if s.emptyArgument != nil {
+			s.emptyArgument.monitor = monitor
+		}
 		for _, t := range s.terms {
 			if t.compiled != nil {
 				t.compiled.Monitor = monitor
@@ -294,6 +310,7 @@ func (p pipeline) apply(row *record.Row, line string, original labelSet) (string
 			} else if !isValid {
 				labels.addIfAbsent(labelError, jsonError)
 			}
+			labels.addIfAbsent(errorField, fields[labelError])
 			delete(fields, labelError)
 			for name, value := range fields {
 				if s.replacesFields() && original[name] == "" {
@@ -312,6 +329,8 @@ func (p pipeline) apply(row *record.Row, line string, original labelSet) (string
 			if value := labels[s.argument]; value != "" {
 				labels[s.label] = value
 				delete(labels, s.argument)
+			} else if labels[s.label] != "" && s.emptyArgument != nil && s.emptyArgument.isPresent(row) {
+				delete(labels, s.label)
 			}
 		case stageFormatLabel:
 			if s.templateDistance == 0 {
@@ -336,7 +355,7 @@ func (s stage) parseFields(line string) (fields labelSet, isValid bool, err erro
 		for index, t := range s.terms {
 			fields.addIfAbsent(s.labels[index], t.compiled.Compute(line, t.member))
 		}
-		return fields, !s.parsesJSON() || foreignLineStart.compiled.Compute(line, "start") == "", nil
+		return fields, !slices.ContainsFunc(s.defects, func(t term) bool { return t.compiled.Compute(line, t.member) != "" }), nil
 	}
 	forEachField, sizeBytes := expression.ForEachJSONField, 0
 	if s.kind == stageLogfmt {

@@ -45,8 +45,8 @@ var pipelineCases = []pipelineCase{
 	{`{} | json n | n > 4 | line_format "{{.__error__}}"`, `{"n":"x"}`, `LabelFilterErr {__error__=LabelFilterErr n=x}`, true},
 	// Parsers and formats.
 	{`{} | json x="[0].a" | x="1"`, `[{"a":1}];[{"a":2}]`, `[{"a":1}] {x=1}`, false},
-	{`{} | json x="a.b", y="c" | x!=""`, `{"a":{"b":[1, 2]},"c":"tr`, `{"a":{"b":[1, 2]},"c":"tr {x=[1, 2]}`, false},
-	{`{} | json a | a=""`, `text;{"a":null};{"a":tr`, `text {__error__=JSONParserErr};{"a":null} {};{"a":tr {}`, true},
+	{`{} | json x="a.b", y="c" | x!=""`, `{"a":{"b":[1, 2]},"c":"tr`, `{"a":{"b":[1, 2]},"c":"tr {__error__=JSONParserErr x=[1, 2]}`, false},
+	{`{} | json a | a=""`, `text;{"a":null};{"a":tr`, `text {__error__=JSONParserErr};{"a":null} {};{"a":tr {__error__=JSONParserErr}`, true},
 	{`{} | json a | a="1"`, `{"a":1};{"b":{"c":"}"}}`, `{"a":1} {a=1}`, true},
 	{`{} | json a | a="1"`, `{"a":1};{"b":{"c":2},"d":[{}]};[INFO] text`, `{"a":1} {a=1}`, false},
 	{`{} | logfmt a | a="b'c"`, `a="b\'c"`, `a="b\'c" {a=b'c}`, true},
@@ -61,6 +61,19 @@ var pipelineCases = []pipelineCase{
 	{`{} | json | a=~"x.y" or a=~"x.+" or a=~"x.*y" or a=~".*(x|yy).*" or a=~"^x.*$"`, `{"a":"x\ny"};{"a":"x y"}`, `{"a":"x y"} {a=x y}`, false},
 	{`{} | json | a!~".*x.*y.*" | line_format "{{.b}}" | keep b`, `{"a":"x\ny","b":1};{"a":"x y","b":2}`, `1 {b=1}`, false},
 	{`{} | json | a=~".*", a=~"(.+)", a=~"(?i).*X.*|.*z.*", a=~"x.*|xz.*", a=~"(?s)x.y" | line_format "{{.b}}" | keep b`, `{"a":"x\ny","b":1}`, `1 {b=1}`, false},
+	// Patterns, malformed JSON and empty captures. The results are those of Loki 3.5.8.
+	{`{} |> "a <_>"`, `b a c;b a ;c`, `b a c {}`, false},
+	{`{} |> "a<_>b"`, `xaxb;axbxb;abxb;axbx`, `xaxb {}`, false},
+	{`{} !> "<_>a" or "b<_>"`, `xa;xaxa;axa;xbx;xb`, `xaxa {};axa {};xb {}`, false},
+	{`{} | json a`, `{"a":"tr;{"b":"tr; {"a":1};[INFO] {"a":1}`, `{"a":"tr {__error__=JSONParserErr};{"b":"tr {}; {"a":1} {__error__=JSONParserErr};[INFO] {"a":1} {a=1}`, false},
+	{`{} | json a | __error__=""`, `{"a":NaN};{"b":NaN,"a":05}`, `{"b":NaN,"a":05} {a=05}`, true},
+	{`{} | json | __error__=""`, `{"a":05,"b":"\q","c":[,]};{"a":{"b":1`, `{"a":05,"b":"\q","c":[,]} {a=05}`, true},
+	{`{} | json | a="x y"`, `{"a":"x\ufffdy"}`, `{"a":"x\ufffdy"} {a=x y}`, true},
+	{`{} | pattern "=<a>" | a="x y"`, "=x\ufffdy", "=x\ufffdy {a=x y}", true},
+	{`{} | json | __error__=""`, `{"__error__":"x"}`, `{"__error__":"x"} {__error__=x}`, false},
+	{`{} | pattern "n=<n>,<m>." | m > 1`, `n=,;n=2;m=,`, `n=, {__error__=LabelFilterErr}`, true},
+	{`{} | regexp "n=(?P<n>\\d)?" | n > 1`, `n=;m=`, `n= {__error__=LabelFilterErr}`, true},
+	{`{} | pattern "n=<n>," | label_format m="x" | label_format m=n | m=""`, `n=,;n=2,;m=`, `n=, {}`, false},
 	// Lines that release 0.4.0 reads differently.
 	{`{} | json | __error__=""`, `{"a":"x",}`, `{"a":"x",} {a=x}`, true},
 	{`{} | json | __error__=""`, `{"a":"x"};{"a":"x;text`, `{"a":"x"} {a=x}`, false},
@@ -148,22 +161,14 @@ func TestPipelineErrors(t *testing.T) {
 	}
 }
 
-// The expected results are those of Loki 3.5.8.
+// The expected result is that of Loki 3.5.8.
 func TestUndocumentedResultsOfLoki(t *testing.T) {
-	view := openEmptyView(t)
-	for name, test := range map[string]pipelineCase{
-		"PatternAfterAPrefix": {source: `{} |> "a <_>"`, lines: `b a c`, expected: `b a c {}`},
-		"TruncatedField":      {source: `{} | json a`, lines: `{"a":"tr`, expected: `{"a":"tr {__error__=JSONParserErr}`},
-		"EmptyCapture":        {source: `{} | pattern "n=<n>," | n > 1`, lines: `n=,`, expected: `n=, {__error__=LabelFilterErr}`},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var violation error
-			if results, _ := evaluateCase(t, view, test); strings.Join(results, ";") != test.expected {
-				violation = fmt.Errorf("%s on %q = %q, expected %q", test.source, test.lines, results, test.expected)
-			}
-			require.ExpectFailure(t, "LogQL differs from Loki where its documentation is silent", violation)
-		})
+	test := pipelineCase{source: `{} | json x="a.b"`, lines: `{"a"::{"b":1}}`, expected: `{"a"::{"b":1}} {x=1}`}
+	var violation error
+	if results, _ := evaluateCase(t, openEmptyView(t), test); strings.Join(results, ";") != test.expected {
+		violation = fmt.Errorf("%s on %q = %q, expected %q", test.source, test.lines, results, test.expected)
 	}
+	require.ExpectFailure(t, "json with a list recovers from a defect in the middle of a line differently than Loki", violation)
 }
 
 func TestCanceledOperatorsAreNoInvalidQuery(t *testing.T) {

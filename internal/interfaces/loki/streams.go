@@ -23,9 +23,11 @@ type stream struct{ rows []*record.Row }
 
 // lineLabeler computes the labels of the lines of one answer.
 type lineLabeler struct {
-	stages           pipeline
-	isCategorized    bool
-	labelsByResource map[string]labelSet
+	// displaysErrorField is set by labelLine, which only a log query calls.
+	displaysErrorField bool
+	stages             pipeline
+	isCategorized      bool
+	labelsByResource   map[string]labelSet
 }
 
 // labeledLine has metadata and parsed only in a categorized answer, and stream only on request.
@@ -43,6 +45,7 @@ func (l *lineLabeler) labelLine(row *record.Row, needsStream bool) (line labeled
 	if !needsStream && !l.isCategorized && !l.formatsLines() {
 		return line, nil
 	}
+	l.displaysErrorField = true
 	return l.labelText(row, line.text, expression.GetLevel(row), needsStream)
 }
 
@@ -59,6 +62,10 @@ func (l *lineLabeler) labelText(row *record.Row, text, level string, needsStream
 	}
 	if len(l.stages) > 0 {
 		line.text, line.parsed, err = l.stages.categorize(row, line.text, line.stream, line.metadata)
+		if l.displaysErrorField {
+			line.parsed.addIfAbsent(labelError, line.parsed[errorField])
+		}
+		delete(line.parsed, errorField)
 	}
 	if !l.isCategorized {
 		maps.Copy(line.stream, line.metadata)

@@ -3,6 +3,7 @@ package expression
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/parquet-go/jsonlite"
 
@@ -22,93 +23,67 @@ func AppendFieldName(prefix []byte, key string) []byte {
 
 // ForEachJSONField calls visit for each string, number and Boolean of the JSON object line
 // that is in no array, until it returns false or line is malformed. name is the label form
-// of the path, and is valid during the call. It reports false if line is no object or is malformed.
+// of the path, and is valid during the call. It reports false if line is no object or is malformed,
+// apart from the defects that cutJSONValue accepts and a comma after the last member.
 func ForEachJSONField(line string, visit func(name []byte, value string) bool) bool {
-	members, isObject := strings.CutPrefix(strings.TrimLeft(line, " \t\r\n"), "{")
-	if !isObject {
-		return false
-	}
-	// The iterator takes three times as long for a member, so it starts at the first that is not plain.
-	for name, rest := make([]byte, 0, 64), members; ; {
-		key, value, next, isPlain := cutPlainMember(rest)
-		switch {
-		case !isPlain && len(rest) == len(members):
-			return iterateJSONFields(line, visit)
-		case !isPlain:
-			return iterateJSONFields("{"+rest, visit)
-		case !visit(AppendFieldName(name, key), value) || next[0] == '}':
-			return true
-		}
-		rest = next[1:]
-	}
+	_, isValid := visitJSONObject(trimJSONSpace(line), make([]byte, 0, 64), 1, visit)
+	return isValid
 }
 
-// cutPlainString splits text after its first string, if that has only printable ASCII and no escape.
-func cutPlainString(text string) (content, rest string, isPlain bool) {
-	if text != "" && text[0] == '"' {
-		for index := 1; index < len(text) && text[index] >= ' ' && text[index] <= '~' && text[index] != '\\'; index++ {
-			if text[index] == '"' {
-				return text[1:index], text[index+1:], true
+// visitJSONObject implements ForEachJSONField for an object at depth. isDone is set if visit has returned false.
+func visitJSONObject(text string, prefix []byte, depth int, visit func(name []byte, value string) bool) (isDone, isValid bool) {
+	rest, hasNext := strings.CutPrefix(text, "{")
+	for hasNext {
+		if rest = trimJSONSpace(rest); strings.HasPrefix(rest, "}") {
+			return false, true
+		}
+		var quoted, value string
+		if quoted, rest = cutJSONValue(rest); quoted == "" || quoted[0] != '"' {
+			break
+		}
+		key, isKey := unquoteJSON(quoted)
+		if rest, hasNext = strings.CutPrefix(rest, ":"); !isKey || !hasNext {
+			break
+		}
+		switch value, rest = cutJSONValue(rest); {
+		case value == "":
+			return false, false
+		case value[0] == '{' && depth < maxLineDepth:
+			if isDone, isValid = visitJSONObject(value, AppendFieldName(prefix, key), depth+1, visit); isDone || !isValid {
+				return isDone, isValid
 			}
+		case value[0] == '{' || value[0] == '[' || value == "null":
+		case !visit(AppendFieldName(prefix, key), formatJSONValue(value)):
+			return true, true
+		}
+		if rest, hasNext = strings.CutPrefix(rest, ","); !hasNext {
+			return false, strings.HasPrefix(rest, "}")
 		}
 	}
-	return "", text, false
+	return false, false
 }
 
-// cutPlainMember splits text before the comma or brace after its first member, if the
-// key is a plain string and the value is one too, or a positive integer.
-func cutPlainMember(text string) (key, value, rest string, isPlain bool) {
-	key, rest, isPlain = cutPlainString(strings.TrimPrefix(text, " "))
-	rest, hasColon := strings.CutPrefix(rest, ":")
-	if !isPlain || !hasColon {
-		return "", "", "", false
+// blankInvalidCharacters replaces U+FFFD and each byte that is no UTF-8 by a space, as Loki does in a field.
+func blankInvalidCharacters(text string) string {
+	if utf8.ValidString(text) && !strings.Contains(text, "\uFFFD") {
+		return text
 	}
-	if value, rest, isPlain = cutPlainString(strings.TrimPrefix(rest, " ")); !isPlain {
-		size := 0
-		for size < len(rest) && rest[size] >= '0' && rest[size] <= '9' {
-			size++
+	return strings.Map(func(character rune) rune {
+		if character == utf8.RuneError {
+			return ' '
 		}
-		value, rest, isPlain = rest[:size], rest[size:], size > 0 && rest[0] != '0'
-	}
-	return key, value, rest, isPlain && rest != "" && (rest[0] == ',' || rest[0] == '}')
-}
-
-// iterateJSONFields is ForEachJSONField for a line that starts an object.
-func iterateJSONFields(line string, visit func(name []byte, value string) bool) bool {
-	iterator, isDone, isValid := jsonlite.Iterate(line), false, true
-	var visitObject func(prefix []byte)
-	visitObject = func(prefix []byte) {
-		for key, err := range iterator.Object {
-			// The next token clears the error of the iterator.
-			if isValid = isValid && err == nil && iterator.Err() == nil; !isValid {
-				return
-			}
-			switch name := AppendFieldName(prefix, key); iterator.Kind() {
-			case jsonlite.Array, jsonlite.Null:
-			case jsonlite.Object:
-				if iterator.Depth() <= maxLineDepth {
-					visitObject(name)
-				}
-			default:
-				value, err := iterator.Value()
-				if isValid = err == nil; isValid {
-					isDone = !visit(name, value.String())
-				}
-			}
-			if isDone || !isValid {
-				return
-			}
-		}
-	}
-	if iterator.Next() {
-		visitObject(make([]byte, 0, 64))
-	}
-	return isValid && iterator.Err() == nil
+		return character
+	}, text)
 }
 
 // ForEachLogfmtField is ForEachJSONField for the pairs key=value and key="value" of line.
 // It skips everything else, and always reports true.
 func ForEachLogfmtField(line string, visit func(name []byte, value string) bool) bool {
+	forEachLogfmtPair(line, func(name []byte, value string) bool { return visit(name, blankInvalidCharacters(value)) })
+	return true
+}
+
+func forEachLogfmtPair(line string, visit func(name []byte, value string) bool) {
 	cutToken := func(text string) (token, rest string) {
 		if end := strings.IndexFunc(text, func(character rune) bool { return character <= ' ' }); end >= 0 {
 			return text[:end], text[end+1:]
@@ -127,7 +102,6 @@ func ForEachLogfmtField(line string, visit func(name []byte, value string) bool)
 			break
 		}
 	}
-	return true
 }
 
 // cutQuotedValue splits text, which starts with a quote, after the closing one. Without a closing quote, rest is empty.

@@ -23,6 +23,8 @@ const (
 	FunctionJSONEmpty Function = "json_empty"
 	// FunctionJSONPath is the value under the path Text, such as servers[0].name or headers["User-Agent"].
 	FunctionJSONPath Function = "json_path"
+	// FunctionJSONPathError is "true" if the value of FunctionJSONPath is malformed.
+	FunctionJSONPathError Function = "json_path_error"
 	// FunctionJSONError is Text if the line is no JSON object. If Member lists names of fields, separated
 	// by commas, the line is read only until it has given all of them.
 	FunctionJSONError Function = "json_error"
@@ -36,6 +38,9 @@ const (
 	// FunctionIsIP is FunctionContainsIP for a line that is one address. Only a coordinator of release 0.4.0 sends it.
 	FunctionIsIP Function = "is_ip"
 )
+
+// ListedField is the Member of FunctionLogfmt for a field of a list, which is empty if its value has U+FFFD.
+const ListedField = "listed"
 
 var (
 	// escapeSequence is a control sequence, an operating system command or another escape sequence of ECMA-48.
@@ -79,7 +84,7 @@ func CompileLineFunction(function Function, text string) (f *LineFunction, err e
 		if f.regex, err = compileRegex(text); err == nil {
 			f.Captures = f.regex.captureNames
 		}
-	case function == FunctionJSONPath:
+	case function == FunctionJSONPath || function == FunctionJSONPathError:
 		err = f.compilePath()
 	case function == FunctionContainsIP || function == FunctionIsIP:
 		err = f.compileAddresses()
@@ -189,16 +194,24 @@ func (f *LineFunction) Compute(line, member string) (result string) {
 			ForEachJSONField(line, func(name []byte, value string) bool { return value != "" || selectField(name, "true") })
 		}
 	case FunctionLogfmt:
-		ForEachLogfmtField(line, selectField)
+		forEachLogfmtPair(line, selectField)
+		if blanked := blankInvalidCharacters(result); blanked == result || member != ListedField {
+			return blanked
+		}
+		return ""
 	case FunctionJSONPath:
-		return f.followPath(line)
+		result, _ = f.followPath(line)
+	case FunctionJSONPathError:
+		if _, isMalformed := f.followPath(line); isMalformed {
+			return "true"
+		}
 	case FunctionJSONError:
 		if hasJSONError(line, member) {
 			return f.text
 		}
 	case FunctionPattern, FunctionRegexp:
 		if index := slices.Index(f.Captures, member); index >= 0 {
-			return f.ListCaptures(line)[index]
+			return blankInvalidCharacters(f.ListCaptures(line)[index])
 		}
 	}
 	return result

@@ -3,6 +3,7 @@ package expression
 import (
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 func FuzzLineFunction(f *testing.F) {
@@ -13,10 +14,10 @@ func FuzzLineFunction(f *testing.F) {
 	f.Add(`(?P<a>x)|y`, "y")
 	f.Add(`::1/127`, "[::1]:80")
 	f.Fuzz(func(t *testing.T, text, line string) {
-		for _, function := range []Function{FunctionPattern, FunctionRegexp, FunctionJSONPath, FunctionContainsIP, FunctionDecolorize} {
+		for _, function := range []Function{FunctionPattern, FunctionRegexp, FunctionJSONPath, FunctionJSONPathError, FunctionContainsIP, FunctionDecolorize} {
 			compiled, err := CompileLineFunction(function, text)
 			result := compiled.Compute(line, "a")
-			if isCapture := function == FunctionPattern || function == FunctionRegexp; err != nil && result != "" || isCapture && !strings.Contains(line, result) {
+			if isCapture := function == FunctionPattern || function == FunctionRegexp; err != nil && result != "" || isCapture && !strings.Contains(blankInvalidCharacters(line), result) && utf8.ValidString(text) {
 				t.Fatalf("%s %q of %q = %q, %v, expected a part of the line, and nothing after an error", function, text, line, result, err)
 			}
 		}

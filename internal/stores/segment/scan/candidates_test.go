@@ -92,3 +92,23 @@ func TestMergeJoinsThePointsOfASeries(t *testing.T) {
 		}
 	}
 }
+
+func TestHintWithATraceSelectsBoth(t *testing.T) {
+	formatID := func(index int) []byte { return fmt.Appendf(nil, "f%031x", index) }
+	rows := make([]record.Row, 6000)
+	for index := range rows {
+		rows[index] = record.Row{
+			Signal: record.Logs, Position: record.Position{Offset: 1, Ordinal: uint32(index)}, TraceID: [16]byte{1, byte(index), byte(index >> 8)},
+			Attributes: segmenttest.EncodeAttribute("id", string(formatID(len(rows)-1-index))),
+		}
+	}
+	f := mergeRows(t, rows, 3)
+	for index := 0; index < len(rows); index += 67 {
+		id := formatID(index)
+		hint := scan.AttributeHint{Value: id, TraceID: &rows[index].TraceID, Match: func(_, anyValue []byte) bool { return bytes.HasSuffix(anyValue, id) }}
+		rowCount, pageCount := countMatches(t, f, scan.Selection{Signal: record.Logs, AttributeHints: []scan.AttributeHint{hint}}, func(*record.Row) bool { return true })
+		if rowCount != 2 || pageCount > int(f.Header().Pages.Count)/10 {
+			t.Fatalf("ID %d has %d rows in %d of %d pages, expected 2 in a tenth at most", index, rowCount, pageCount, f.Header().Pages.Count)
+		}
+	}
+}
