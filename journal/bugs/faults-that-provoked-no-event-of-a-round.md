@@ -10,4 +10,4 @@
 
 The scenario requires the same events of one fault each, within the same 45 s.
 
-**Left open.** A round with a stuck build that no other node can take waits for its timeout of one minute.
+**Left open.** A round with a stuck build that no other node can take waited for its timeout of one minute. That was [fixed later](stuck-build-without-a-second-node.md).

@@ -121,7 +121,7 @@ func (s *scanSet) runJoinPass(ctx context.Context, linkShards []int, allCandidat
 		if s.isProtected {
 			copies.Go(func() { s.copyJoin(passCtx, linkShard, allCandidates[linkShard]) })
 		}
-	})
+	}, nil)
 	if err == nil {
 		copies.Wait()
 	}

@@ -46,9 +46,11 @@ type runWriter struct {
 	// round.mutex guards the remaining fields and the runs during a pass.
 	// refusingNodes have failed to store a copy, and lostSenders to supply one.
 	refusingNodes, lostSenders map[cluster.NodeID]bool
-	lastError                  error
-	buildWork                  map[cluster.NodeID]work
-	isNearLimit                bool
+	// stuckBuilders do not count as builders when substitutes are chosen.
+	stuckBuilders map[cluster.NodeID]bool
+	lastError     error
+	buildWork     map[cluster.NodeID]work
+	isNearLimit   bool
 }
 
 // pendingRun is the run of one shard.
@@ -68,7 +70,7 @@ type pendingRun struct {
 func newRunWriter(r *round) *runWriter {
 	return &runWriter{
 		round: r, isFullyProtected: r.driver.areFailuresFrequent(), substitutionLock: platform.NewSemaphore(1),
-		refusingNodes: map[cluster.NodeID]bool{}, lostSenders: map[cluster.NodeID]bool{}, buildWork: map[cluster.NodeID]work{},
+		refusingNodes: map[cluster.NodeID]bool{}, lostSenders: map[cluster.NodeID]bool{}, stuckBuilders: map[cluster.NodeID]bool{}, buildWork: map[cluster.NodeID]work{},
 	}
 }
 
@@ -172,7 +174,7 @@ func (w *runWriter) addSubstitutes(ctx context.Context, minBuilderCount int) err
 		})
 		// Without a backlog, a slow build costs less than a further copy of the shard.
 		builders := slices.DeleteFunc(slices.Clone(usable), func(node cluster.NodeID) bool {
-			return w.getConcurrency(node) == 0 || w.hasBacklog && !w.isReliable(node)
+			return w.getConcurrency(node) == 0 || w.hasBacklog && !w.isReliable(node) || w.isStuck(node)
 		})
 		if len(usable) < w.registration.CopyCount || w.findSender(run) == 0 && len(builders) < minBuilderCount {
 			substitution.Shards = append(substitution.Shards, run.id)
@@ -182,11 +184,31 @@ func (w *runWriter) addSubstitutes(ctx context.Context, minBuilderCount int) err
 		return nil
 	}
 	for _, node := range w.driver.Registry.Map().Nodes {
-		substitution.AvoidedNodes[node.ID] = !w.isReliable(node.ID) || w.isRefusing(node.ID)
+		substitution.AvoidedNodes[node.ID] = !w.isReliable(node.ID) || w.isRefusing(node.ID) || w.isStuck(node.ID)
 	}
 	w.driver.countEvent("substitution")
 	_, err := w.driver.Registry.AddSubstitutes(ctx, substitution)
 	return err
+}
+
+func (w *runWriter) isStuck(node cluster.NodeID) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.stuckBuilders[node]
+}
+
+// replaceStuckBuilder adds a substitute to each shard that only stuck can build, and returns the builders of each of runs.
+// The build of stuck continues, because it may only be slow.
+func (w *runWriter) replaceStuckBuilder(ctx context.Context, stuck cluster.NodeID, runs []*pendingRun) (builders [][]cluster.NodeID) {
+	w.mutex.Lock()
+	w.stuckBuilders[stuck] = true
+	w.mutex.Unlock()
+	// After an error, the round waits for stuck.
+	_ = w.addSubstitutes(ctx, 1)
+	for _, run := range runs {
+		builders = append(builders, w.listBuilders(run))
+	}
+	return builders
 }
 
 // explainMissingBuilder returns the error of a round that has no node left to build run.
@@ -308,6 +330,8 @@ func (w *runWriter) buildRuns(ctx context.Context, runs []*pendingRun, candidate
 		}
 		w.mutex.Unlock()
 		recordBuilt(run, finished.node)
+	}, func(ctx context.Context, stuck cluster.NodeID) [][]cluster.NodeID {
+		return w.replaceStuckBuilder(ctx, stuck, runs)
 	})
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -219,7 +219,7 @@ func BenchmarkSchedule(b *testing.B) {
 	w, run := newRunWriter(r), new(pendingRun)
 	for b.Loop() {
 		_, err := runTasks(b.Context(), r, candidates, func(_ int, node cluster.NodeID) bool { return w.hasInputs(run, node) },
-			func(context.Context, int, cluster.NodeID) (*struct{}, error) { return nil, nil }, func(finishedTask[struct{}]) {})
+			func(context.Context, int, cluster.NodeID) (*struct{}, error) { return nil, nil }, func(finishedTask[struct{}]) {}, nil)
 		require.NoError(b, err)
 	}
 }

@@ -21,6 +21,8 @@ const (
 	lateCheckInterval   = 100 * time.Millisecond
 	// A source whose scan is late is omitted, and has twice the rows in the next round.
 	minLateScanDuration = 2 * time.Second
+	// A task is stuck once it has taken stuckFactor times the median, and at least stallTimeout.
+	stuckFactor = 4
 )
 
 var errNoWorker = status.Errorf(status.Unavailable, "no node is left for a task of the round")
@@ -122,17 +124,21 @@ type schedule struct {
 	lateNodes map[cluster.NodeID]bool
 	// restrictedNodes are late or have failed a task, and take none of another node.
 	restrictedNodes map[cluster.NodeID]bool
+	// stuckNodes have had a stuck task. Even a restricted node takes theirs.
+	stuckNodes map[cluster.NodeID]bool
 }
 
 // runTasks runs each task once successfully if it can, and passes that execution to finish. Each element of candidates lists the nodes
 // that can run a task, the planned one first. An idle node takes a waiting task of another, or duplicates a late one. errs has
 // the error of each task that no candidate has finished, and err one that ends the round. Calls of finish do not overlap.
+// replaceStuckNode, unless nil, is called once for each node with a stuck task, and returns further candidates of each task.
 func runTasks[Result any](ctx context.Context, r *round, candidates [][]cluster.NodeID, hasInputs func(index int, node cluster.NodeID) bool,
 	run func(ctx context.Context, index int, node cluster.NodeID) (*Result, error), finish func(finishedTask[Result]),
+	replaceStuckNode func(context.Context, cluster.NodeID) [][]cluster.NodeID,
 ) (errs []error, err error) {
 	s := &schedule{
 		round: r, hasInputs: hasInputs, candidates: make([][]cluster.NodeID, len(candidates)), executions: make([][]*execution, len(candidates)),
-		runningCounts: map[cluster.NodeID]int{}, lateNodes: map[cluster.NodeID]bool{}, restrictedNodes: map[cluster.NodeID]bool{},
+		runningCounts: map[cluster.NodeID]int{}, lateNodes: map[cluster.NodeID]bool{}, restrictedNodes: map[cluster.NodeID]bool{}, stuckNodes: map[cluster.NodeID]bool{},
 	}
 	errs = make([]error, len(candidates))
 	for index := range candidates {
@@ -173,6 +179,11 @@ func runTasks[Result any](ctx context.Context, r *round, candidates [][]cluster.
 		case <-ctx.Done():
 			return errs, context.Cause(ctx)
 		case <-ticker.C:
+			if replaceStuckNode != nil {
+				for _, node := range s.markStuckNodes() {
+					s.addCandidates(node, replaceStuckNode(ctx, node))
+				}
+			}
 		case task := <-ended:
 			switch {
 			case !slices.Contains(s.executions[task.index], task.execution):
@@ -216,6 +227,44 @@ func (s *schedule) finishTask(winner *execution) (overtaken *execution) {
 	return overtaken
 }
 
+// findMedianDuration returns 0 until a task has finished.
+func (s *schedule) findMedianDuration() float64 {
+	if len(s.durations) == 0 {
+		return 0
+	}
+	return findMedian(s.durations)
+}
+
+// markStuckNodes returns the nodes that it adds to stuckNodes. Until one of several tasks has finished, all may only be long.
+func (s *schedule) markStuckNodes() (nodes []cluster.NodeID) {
+	if len(s.durations) == 0 && len(s.candidates) > 1 {
+		return nil
+	}
+	medianDuration := s.findMedianDuration()
+	for _, running := range slices.Concat(s.executions...) {
+		if !s.stuckNodes[running.node] && isLate(running.startedAt, medianDuration, stuckFactor, stallTimeout) {
+			s.stuckNodes[running.node], nodes = true, append(nodes, running.node)
+		}
+	}
+	return nodes
+}
+
+// addCandidates adds added[index] to the candidates of each unfinished task that stuck can run.
+func (s *schedule) addCandidates(stuck cluster.NodeID, added [][]cluster.NodeID) {
+	for index, nodes := range added {
+		for _, node := range nodes {
+			if slices.Contains(s.candidates[index], stuck) && !slices.Contains(s.candidates[index], node) {
+				s.candidates[index] = append(s.candidates[index], node)
+			}
+		}
+	}
+}
+
+// mayTakeOver reports whether node may move or duplicate a task of previous.
+func (s *schedule) mayTakeOver(node, previous cluster.NodeID) bool {
+	return !s.restrictedNodes[node] || s.stuckNodes[previous] && !s.stuckNodes[node]
+}
+
 // startTasks calls start for each execution that can begin now.
 func (s *schedule) startTasks(start func(*execution)) {
 	tryStart := func(index int, node cluster.NodeID) bool {
@@ -248,10 +297,7 @@ func (s *schedule) startTasks(start func(*execution)) {
 		}
 	}
 	getSlowness := func(node cluster.NodeID) float64 { return 1 + s.input.excesses[node] }
-	var medianDuration float64
-	if len(s.durations) > 0 {
-		medianDuration = findMedian(s.durations)
-	}
+	medianDuration := s.findMedianDuration()
 	isBlocked := map[cluster.NodeID]bool{}
 	for _, running := range slices.Concat(s.executions...) {
 		isBlocked[running.node] = isBlocked[running.node] || isLate(running.startedAt, medianDuration, lateFactor, s.minLateDuration)
@@ -264,18 +310,18 @@ func (s *schedule) startTasks(start func(*execution)) {
 		for rank := 1; rank < len(nodes) && len(s.executions[index]) == 0; rank++ {
 			// The running tasks of the planned node are half finished on average.
 			plannedDuration := (float64(waitingCounts[nodes[0]]) + 0.5) * getSlowness(nodes[0])
-			if !s.restrictedNodes[nodes[rank]] && getSlowness(nodes[rank]) < plannedDuration && tryStart(index, nodes[rank]) {
+			if s.mayTakeOver(nodes[rank], nodes[0]) && getSlowness(nodes[rank]) < plannedDuration && tryStart(index, nodes[rank]) {
 				waitingCounts[nodes[0]]--
 				s.driver.countEvent("moved")
 			}
 		}
 	}
-	if len(s.durations) == 0 {
+	if len(s.durations) == 0 && len(s.stuckNodes) == 0 {
 		return
 	}
 	for index, nodes := range s.candidates {
 		for _, node := range nodes {
-			if running := s.executions[index]; len(running) == 1 && node != running[0].node && !s.restrictedNodes[node] &&
+			if running := s.executions[index]; len(running) == 1 && node != running[0].node && s.mayTakeOver(node, running[0].node) &&
 				isLate(running[0].startedAt, medianDuration, max(lateFactor, getSlowness(node)), s.minLateDuration) && tryStart(index, node) {
 				s.driver.countEvent("duplicated")
 			}
