@@ -23,6 +23,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
@@ -171,6 +172,7 @@ func TestErasureRemovesWholeTracesFromEveryAPIExportAndDisk(t *testing.T) {
 		return nil
 	})
 	sendSDKRecords(t, cluster, records, 1)
+	queryableAt := time.Now().Add(verify.QueryableDelay)
 	var exportIDs []string
 	for _, signal := range []string{"traces", "logs", "logs"} {
 		exportIDs = append(exportIDs, createExport(t, entry, client.ExportRequest{Selection: client.Selection{Signal: signal}, Format: client.FormatOTLPJSON}))
@@ -191,7 +193,18 @@ func TestErasureRemovesWholeTracesFromEveryAPIExportAndDisk(t *testing.T) {
 	}
 	for _, signal := range allSignals[:2] {
 		sent := slices.DeleteFunc(slices.Clone(records), func(current sdkRecord) bool { return current.signal != signal })
-		waitForCount(t, entry, signal, "service.name", "booking", len(sent))
+		harness.WaitUntil(t, "the records are queryable", func() error {
+			isDue := time.Now().After(queryableAt)
+			count := countRecords(t, entry, signal, "service.name", "booking")
+			if count == len(sent) {
+				return nil
+			}
+			err := fmt.Errorf("the count of %s is %d, expected %d", signal, count, len(sent))
+			if isDue || count > len(sent) {
+				t.Fatal(err)
+			}
+			return err
+		})
 	}
 	expectLabels("before the erasure", false)
 	erased := slices.DeleteFunc(slices.Clone(records), func(current sdkRecord) bool { return !current.isErased })

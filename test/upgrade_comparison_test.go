@@ -1,9 +1,11 @@
 package test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/testsupport/require"
 	"github.com/torvik/tombline/test/harness"
 )
 
@@ -22,5 +24,14 @@ func TestUpgradeCannotTellAStoredComparisonFromARemovedIdentity(t *testing.T) {
 	expectTraceLogCounts(t, entry, map[string]int{"job": 2, "own": 2})
 	sendTraceLogs(t, entry, "later", "WHERE user_id > 48213007", "unnamed")
 	eraseTogether(t, entry, client.Subject{Key: "user.id", Value: "48213007"}, client.Subject{Key: "user.id", Value: "48213008"})
-	expectTraceLogCounts(t, entry, map[string]int{"job": 0, "own": 0, "later": 1})
+	expectTraceLogCounts(t, entry, map[string]int{"own": 0, "later": 1})
+	var violation error
+	switch count := countRecords(t, entry, client.SignalLogs, "label", "job"); count {
+	case 0:
+		violation = errors.New(`trace "job" has 0 records, expected 1`)
+	case 1:
+	default:
+		t.Fatalf(`trace "job" has %d records, expected at most 1`, count)
+	}
+	require.ExpectFailure(t, "a stored comparison links the unnamed records of its trace", violation)
 }

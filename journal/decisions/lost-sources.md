@@ -81,6 +81,18 @@ ce592d71 has the first of those steps. While failures are frequent, the last nod
 
 Fewer rounds fail, but the gain in rows is within the noise, and **four of five runs still miss 50%.** Five of the eight failures lost both replicas of a partition during an exchange, and three the slices of a shard. The relay starts only once two nodes have failed within 30 s. In the run of 30%, about half of the planned rows were not committed, and an exchange took 15 to 20 s for 1 to 2.7 million rows. The next steps are to let a restarted node scan link rows for the current round, and to let the other replica split for a lost source.
 
+### After 0.4.0
+
+The same check on four cores of a machine at a load of 55 to 105, one run each:
+
+| | Regrouped, % | Committed rounds | Failed rounds |
+|---|--:|--:|--:|
+| No restart | 88 | 9 | 0 |
+| Restarts | 48 | 8 | 0 |
+| Restarts, with [substitutes for stuck builds](../bugs/stuck-build-without-a-second-node.md) | 38 | 7 | 1 |
+
+The two results with restarts are within the earlier spread. Nearly as many rounds commit as without restarts, and each takes about half the rows. So the two next steps above would save at most one round of eight, and would not by themselves close the gap to the control. Neither was built: a restarted node needs a second `prepare` within a round, under a stamp that it may have passed. No change was tried, and the issue stays open. `TestRoundCommitsAfterBothReplicasOfAPartitionRestart` is the expected failure for the loss of both replicas.
+
 ## Among 400 storage nodes
 
 | | Basis | At 400 |

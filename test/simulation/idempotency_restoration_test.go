@@ -206,8 +206,16 @@ func init() {
 		})
 	}
 	addScenario("retry-beside-an-erased-rider", 0, config.Default().LinkHorizon, retryBesideErasedRider)
+	knownIssues["retry-of-a-partly-lost-old-trace"] = knownIssue{name: "the retry of an old lost batch omits its records with a trace"}
 	addScenario("retry-of-a-partly-lost-old-trace", time.Second, 15*time.Second, func(i simulator.Injector) {
 		batch := retryPartlyLostBatch(i, datadir.Shards, time.Minute)
 		requireCountOrReportedLoss(i, batch, newLargeBatchCount(), largeBatchRowCount-1)
+		i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+			response, err := c.Count(ctx, newLargeBatchCount())
+			if err == nil && response.Count != largeBatchRowCount-1 {
+				reportViolation(i, "the count is %d after the retry, expected %d", response.Count, largeBatchRowCount-1)
+			}
+			return err
+		})
 	})
 }

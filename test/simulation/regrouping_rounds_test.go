@@ -257,14 +257,14 @@ func holdFlushes(i simulator.Injector) {
 	}
 }
 
-// delayAndLoseTasks makes the rounds leave their plans in every way, among the erasures of the workload.
-func delayAndLoseTasks(i simulator.Injector) {
+// startWideRounds returns once the open window has shards on 8 storage nodes. It sends logs until the call of stop.
+func startWideRounds(i simulator.Injector) (stop func()) {
 	// Each of 8 nodes builds three row shards, so one of them waits behind a build that is held.
 	const storageCount, shardCount = 8, 4 * 8
 	for len(i.ListMachinesWithRole(cluster.RoleStorage)) < storageCount {
 		i.AddMachine([]cluster.Role{cluster.RoleStorage})
 	}
-	defer startSteadySender(i)()
+	stop = startSteadySender(i)
 	i.WaitForCluster("a window on all storage nodes", func(description *client.Cluster) bool {
 		open := slices.IndexFunc(description.Layout.Windows, func(w client.Window) bool { return w.Open })
 		if open >= 0 && description.Layout.Windows[open].ShardCount < shardCount {
@@ -274,6 +274,12 @@ func delayAndLoseTasks(i simulator.Injector) {
 		}
 		return open >= 0
 	})
+	return stop
+}
+
+// delayAndLoseTasks makes the rounds leave their plans in every way, among the erasures of the workload.
+func delayAndLoseTasks(i simulator.Injector) {
+	defer startWideRounds(i)()
 	// Each fault hits the first task of its kind in a round, which follows the step previous.
 	hold := func(previous, step string) func() func() {
 		return func() func() {

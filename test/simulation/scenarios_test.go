@@ -323,7 +323,7 @@ func TestRegressions(t *testing.T) {
 	for name, fixed := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runSeedProcess(t, fixed.Seed, name)
+			expectReportedViolation(t, name, runSeedProcess(t, fixed.Seed, name))
 		})
 	}
 }

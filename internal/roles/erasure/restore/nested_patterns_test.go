@@ -3,6 +3,7 @@ package restore
 import (
 	"errors"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/subject"
@@ -45,4 +46,26 @@ func TestAdoptionBelowClusterVersion3KeepsAWidenedPattern(t *testing.T) {
 		}
 		return errors.Join(prepareError, applyError, err)
 	})
+}
+
+func TestAdoptionBelowClusterVersion3WidensALongPattern(t *testing.T) {
+	newRules := func(pattern string) subject.Rules {
+		return subject.Rules{Keys: []subject.KeyRule{{Key: "user.id", ValuePattern: pattern}}}
+	}
+	rules, _, err := subject.DefaultRules().Extend(newRules(strings.Repeat("[0-9a-f]", 75)))
+	require.NoError(t, err)
+	widened, _, err := rules.Extend(newRules("[0-9]{8}"))
+	require.NoError(t, err)
+	var violation error
+	ledgertest.RunOnEmptyLedger(t, func(r *ledger.Replica, tx *control.Tx) error {
+		delta := tombstone.Delta{After: 1, Through: 2, RuleChanges: []tombstone.RuleChange{{Sequence: 2, Rules: widened}}}
+		err := ledgertest.UpdateLedger(r, tx, func(w *ledger.Writer) error {
+			return errors.Join(w.AppendRuleChange(rules, []string{"user.id"}), w.AppendGap(0))
+		})
+		if err = errors.Join(err, omitRepeatedPatterns(tx, &delta)); err == nil {
+			_, violation = (&Recoverer{Components: ledger.Components{Ledger: r}}).applyGapEntries(tx, &delta)
+		}
+		return err
+	})
+	require.ExpectFailure(t, "below cluster version 3, a merge doubles a widened value pattern", violation)
 }

@@ -1,0 +1,44 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/torvik/tombline/internal/testsupport/require"
+	"github.com/torvik/tombline/internal/testsupport/simulator"
+)
+
+const violationPrefix = "violation of a known issue: "
+
+type knownIssue struct {
+	name string
+	// isIntermittent is set if some runs do not show it.
+	isIntermittent bool
+}
+
+// knownIssues has the open bug that a scenario shows, by the name of that scenario.
+var knownIssues = map[string]knownIssue{}
+
+// reportViolation records that the known issue of the scenario has shown. The run continues with all other checks.
+func reportViolation(i simulator.Injector, format string, arguments ...any) {
+	i.AddToTotal(violationPrefix+fmt.Sprintf(format, arguments...), 1)
+}
+
+// expectReportedViolation calls require.ExpectFailure if scenarioName is in knownIssues. totals is the result of its run.
+func expectReportedViolation(t *testing.T, scenarioName string, totals map[string]int) {
+	t.Helper()
+	var violation error
+	for name := range totals {
+		if message, isViolation := strings.CutPrefix(name, violationPrefix); isViolation {
+			violation = errors.Join(violation, errors.New(message))
+		}
+	}
+	if issue, isKnown := knownIssues[scenarioName]; issue.isIntermittent {
+		require.ExpectIntermittentFailure(t, issue.name, violation)
+	} else if isKnown {
+		require.ExpectFailure(t, issue.name, violation)
+	}
+	require.NoError(t, violation)
+}
