@@ -21,3 +21,5 @@
 **Later.** The loss cannot be prevented outside the Collector, so the script now refuses a queue on the volume of `/` or `/var/log`. Requiring the directory to be a mount point was rejected, because a subdirectory of a dedicated volume is as safe. `TestCollectorLosesBatchesIfOtherFilesFillItsDisk` is an expected failure, and fails once a Collector no longer has it.
 
 **A third attempt.** The source of 0.165 leaves no setting: `getNextItem` advances the read index in memory before its write, and nothing takes that back, so any failed write loses the batch, also one that is not deleted. A watchdog that stops the Collector at low space was not built, because one `fallocate` of another program outruns it. That leaves keeping other writers away, and the check for that had holes. It compared devices with `/` and `/var/log`, so it passed a shared data volume, and in a container any directory of the host's root volume. The script now refuses a volume with any other file or a world-writable directory, and a bind mount of a subdirectory (`TestGatewayDoesNotStartOnAVolumeWithOtherWriters`). What remains is the override, a later writer with the rights to delete the queue, and volumes that share a pool, as ZFS datasets do.
+
+**A regression of that check.** An independent tester (a model) found that it failed on a dedicated volume if the user could not read the working directory, as after `sudo -u`: `find` cannot return there. It now runs in `/` (`TestGatewayStartsInAnUnreadableWorkingDirectory`).

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -68,6 +69,20 @@ func TestGatewayDoesNotStartOnAVolumeWithOtherWriters(t *testing.T) {
 	defer func() { require.NoError(t, syscall.Unmount(boundDirectory, 0)) }()
 	t.Setenv("GATEWAY_QUEUE_DIRECTORY", boundDirectory)
 	requireRefusal("a bind mount of a subdirectory")
+}
+
+// sudo -u keeps the working directory, such as the home of root.
+func TestGatewayStartsInAnUnreadableWorkingDirectory(t *testing.T) {
+	t.Setenv("GATEWAY_START_BYTES", "1024")
+	mountQueueDisk(t, 1<<20)
+	script, err := filepath.Abs("../../deploy/collector/reserve-queue-space")
+	// Without its capabilities, root is subject to the mode of the directory.
+	command := exec.CommandContext(t.Context(), "setpriv", "--bounding-set=-all", "--inh-caps=-all", script)
+	command.Dir = t.TempDir()
+	require.NoError(t, errors.Join(err, os.Chmod(command.Dir, 0)))
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("the script returned %v, expected success: %s", err, output)
+	}
 }
 
 func TestGatewayDoesNotStartWithoutFreeSpace(t *testing.T) {
