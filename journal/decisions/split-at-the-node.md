@@ -11,6 +11,8 @@
 
 **IDs.** The ID of a part is a digest of the whole payload and its range. Rules can change between two attempts, so a range whose halves are stored can then fit as a whole. An empty batch therefore takes the ID of a range first, and the whole gets a conflict. Without that step `TestRetryOfASplitRequestStoresEachRecordOnce` stores records twice. Parts and markers are ordinary batches with IDs, so no message or format is new.
 
+**Ranges.** They were ranges of indexes at first, which [divided traces](../bugs/split-divides-a-trace.md).
+
 **Equal requests.** Two oversized requests with equal bytes count once, also if all their logs have one millisecond. [That case is undecidable](equal-requests-by-payload.md). Storing each arrival would repeat the earlier parts after each 503 of a later one.
 
 **Wrong guess.** We expected the receiver's 20 MiB to keep a body below the 64 MiB of a node. The Collector encodes a request anew, with empty fields: empty logs grow 4 times and empty spans 5 times. So the gateway still splits, at 64 MiB. That gives two parts at most, of different sizes, and takes millions of records without a timestamp.

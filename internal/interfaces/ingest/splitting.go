@@ -14,7 +14,8 @@ import (
 
 // A gateway has acknowledged its request, and would discard it on a 413. So the node halves such a request until
 // each part is within the limits. The ID of a part follows from the payload of the request and from its range of
-// records, so equal parts are distinct batches and a retry stores none twice.
+// record keys, so equal parts are distinct batches and a retry stores none twice. The keys keep a trace in one part:
+// an identity in a later part would be too late to veto a mention of an erased subject.
 //
 // The limit on subjects depends on the rules, so a retry could find that a range fits after its halves were stored.
 // Therefore an empty batch takes the ID of a range before its halves are sent, and makes any other use of it a conflict.
@@ -32,6 +33,7 @@ type requestSplitter struct {
 	service *Service
 	memory  *reservation
 	request submission
+	slicer  *otlp.Slicer
 	digest  protocol.Digest
 	// total sums the counts of the stored parts, and has the position of the last.
 	total protocol.AppendResponse
@@ -43,41 +45,46 @@ type requestSplitter struct {
 // After an error too, the response, unless nil, counts the stored parts.
 func (s *Service) submitInParts(ctx context.Context, memory *reservation, request submission, cause error) (*protocol.AppendResponse, error) {
 	// One part at a time is in memory.
-	if err := memory.grow(len(request.body)); err != nil {
+	if err := memory.grow(len(request.body) + otlp.KeyBytes*otlp.CountRecords(request.signal, request.body)); err != nil {
 		return nil, err
 	}
-	splitter := &requestSplitter{service: s, memory: memory, request: request, digest: s.digester.digestPayload(request.signal, request.body)}
+	slicer, err := otlp.NewSlicer(request.signal, request.body)
+	if err != nil {
+		return nil, err
+	}
+	splitter := &requestSplitter{service: s, memory: memory, request: request, slicer: slicer, digest: s.digester.digestPayload(request.signal, request.body)}
 	splitter.total.Replayed = true
-	err := splitter.splitRange(ctx, splitter.digest, 0, otlp.CountRecords(request.signal, request.body), cause)
+	err = splitter.splitRange(ctx, splitter.digest, otlp.AllKeys, cause)
 	return &splitter.total, cmp.Or(err, splitter.refusal)
 }
 
-// splitRange stores the halves of the records from start to before end, whose batch has id and has failed with cause.
-func (r *requestSplitter) splitRange(ctx context.Context, id protocol.Digest, start, end int, cause error) error {
-	if end-start < 2 {
+// splitRange stores the halves of the records that keys selects, whose batch has id and has failed with cause.
+func (r *requestSplitter) splitRange(ctx context.Context, id protocol.Digest, keys otlp.KeyRange, cause error) error {
+	bounds := r.slicer.NarrowRange(keys)
+	if bounds.First >= bounds.Last {
 		r.refusal = cmp.Or(r.refusal, cause)
 		return nil
 	}
 	if _, err := r.submitPart(ctx, id, nil); err != nil {
 		return err
 	}
-	middle := (start + end) / 2
-	if err := r.storeRange(ctx, start, middle); err != nil {
+	lower, upper := bounds.Split()
+	if err := r.storeRange(ctx, lower); err != nil {
 		return err
 	}
-	return r.storeRange(ctx, middle, end)
+	return r.storeRange(ctx, upper)
 }
 
-func (r *requestSplitter) storeRange(ctx context.Context, start, end int) error {
-	name := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(r.digest[:], uint32(start)), uint32(end))
+func (r *requestSplitter) storeRange(ctx context.Context, keys otlp.KeyRange) error {
+	name := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(r.digest[:], keys.First), keys.Last)
 	id := r.service.digester.digest(partIDDomain, name)
-	body, err := otlp.SliceRecords(r.request.signal, r.request.body, start, end)
+	body, err := r.slicer.SliceRecords(keys)
 	if err != nil {
 		return err
 	}
 	response, err := r.submitPart(ctx, id, body)
 	if r.request.needsSplit(err) {
-		return r.splitRange(ctx, id, start, end, err)
+		return r.splitRange(ctx, id, keys, err)
 	} else if err != nil {
 		return err
 	}

@@ -65,6 +65,8 @@ type parser struct {
 	// isStored is set by ParseStored, and keepsRejected by ParseWithRejected.
 	isStored, keepsRejected bool
 	rejectedRows            []record.Row
+	// discardsRows is set by NewSlicer. The parser then holds one row at a time, and copies no scope.
+	discardsRows bool
 }
 
 // Parse replaces dst.Rows with the records of body, a protobuf
@@ -211,6 +213,9 @@ func (p *parser) parseScopeGroup(data []byte) error {
 	if err != nil {
 		return err
 	}
+	if p.discardsRows {
+		scope = nil
+	}
 	scopeCause := p.inherited.cause
 	if p.inherited.signal == record.Metrics {
 		return forEachPayload(data, childrenNumber, func(metric []byte) error {
@@ -283,6 +288,9 @@ func (p *parser) rejectPoints(data []byte, cause rejection) {
 
 // parseRecord appends the row of a span, log record or data point, or counts its rejection.
 func (p *parser) parseRecord(layout *layout, data []byte) error {
+	if p.discardsRows {
+		p.rows, p.buffer, p.inheritedBytes = p.rows[:0], p.buffer[:0], 0
+	}
 	if p.inherited.cause != "" {
 		return p.rejectReadableRecord(layout, data, p.inherited.cause)
 	}

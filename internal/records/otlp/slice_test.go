@@ -1,7 +1,6 @@
 package otlp_test
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -9,32 +8,40 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// checkSlices requires that the slices of body before and from middle have the rows of body.
-func checkSlices(t *testing.T, signal record.Signal, body []byte, middle int) {
-	recordCount := otlp.CountRecords(signal, body)
-	middle %= recordCount + 1
+// checkSlices requires that the slices of body through and after the key middle have the rows of body.
+func checkSlices(t *testing.T, signal record.Signal, body []byte, middle uint64) {
 	var whole record.Batch
 	_, parseErr := otlp.Parse(&whole, signal, body)
-	var rows []record.Row
-	for _, bounds := range [][2]int{{0, middle}, {middle, recordCount}} {
-		part, err := otlp.SliceRecords(signal, body, bounds[0], bounds[1])
-		if parseErr != nil {
-			continue
-		}
+	slicer, err := otlp.NewSlicer(signal, body)
+	if err == nil && parseErr != nil {
+		t.Fatalf("NewSlicer succeeds, expected the error %v of Parse", parseErr)
+	} else if err != nil {
 		// Parse does not read the envelope of rejected records.
-		if _, pdataErr := describeProto(signal, body); err != nil && pdataErr != nil {
-			return
+		if _, pdataErr := describeProto(signal, body); parseErr == nil && pdataErr == nil {
+			t.Fatalf("NewSlicer = %v for a valid request", err)
 		}
-		if count := otlp.CountRecords(signal, part); err != nil || count != bounds[1]-bounds[0] || len(part) > len(body) {
+		return
+	}
+	var rows []record.Row
+	remainingCount := otlp.CountRecords(signal, body)
+	for _, keys := range []otlp.KeyRange{{Last: middle}, {First: middle + 1, Last: otlp.AllKeys.Last}} {
+		part, err := slicer.SliceRecords(keys)
+		bounds := slicer.NarrowRange(keys)
+		count := otlp.CountRecords(signal, part)
+		if remainingCount -= count; err != nil || (count == 0) != (bounds.First > bounds.Last) || (count == 1) != (bounds.First == bounds.Last) || len(part) > len(body) {
 			t.Fatalf("the slice %v has %d records and %d of %d bytes: %v", bounds, count, len(part), len(body), err)
 		}
 		partRows, _ := parseRows(t, signal, part)
 		rows = append(rows, partRows...)
 	}
-	isEqual := func(a, b record.Row) bool {
-		return bytes.Equal(otlp.AppendRequest(nil, signal, []record.Row{a}), otlp.AppendRequest(nil, signal, []record.Row{b}))
+	encodeSorted := func(rows []record.Row) (requests []string) {
+		for index := range rows {
+			requests = append(requests, string(otlp.AppendRequest(nil, signal, rows[index:index+1])))
+		}
+		slices.Sort(requests)
+		return requests
 	}
-	if parseErr == nil && !slices.EqualFunc(rows, whole.Rows, isEqual) {
+	if remainingCount != 0 || !slices.Equal(encodeSorted(rows), encodeSorted(whole.Rows)) {
 		t.Fatalf("the slices at %d have %d rows, which differ from the %d of the request", middle, len(rows), len(whole.Rows))
 	}
 }
@@ -46,6 +53,6 @@ func FuzzSliceRecords(f *testing.F) {
 		}
 	})
 	f.Fuzz(func(t *testing.T, signalIndex uint8, body []byte, middle uint8) {
-		checkSlices(t, record.Signals[int(signalIndex)%len(record.Signals)], body, int(middle))
+		checkSlices(t, record.Signals[int(signalIndex)%len(record.Signals)], body, uint64(middle)<<56)
 	})
 }
