@@ -40,6 +40,50 @@ func TestRowCountsOnceAcrossAnElection(t *testing.T) {
 	}
 }
 
+func TestOverlappingErasuresKeepTheirCountsAcrossElections(t *testing.T) {
+	for name, test := range map[string]struct {
+		restartsAll bool
+		expected    string
+	}{"leader": {false, "[1 1 1 2]"}, "all controllers": {true, "[1 1 unknown unknown]"}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, controllerCount+3, func(t *testing.T, c *testCluster) {
+				other := c.nodes[controllerCount]
+				other.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+				var erasures []*client.Erasure
+				for index, offsets := range [][]logpos.Offset{{1}, {1, 2}, {1, 2, 3}, {1, 2, 3, 4, 5}} {
+					value := fmt.Sprint("r-", index)
+					erasures = append(erasures, other.erase("user.id", value))
+					for _, offset := range offsets {
+						other.tombstones.Removals().Add(other.findTombstone("user.id", value), 0, record.Position{Offset: offset})
+					}
+				}
+				var counts []string
+				for index, erasure := range erasures {
+					if index >= 2 {
+						indexes := []int{c.findLeaderIndex()}
+						if test.restartsAll {
+							indexes = []int{0, 1, 2}
+						}
+						for _, restarted := range indexes {
+							c.startNode(restarted, c.crashNode(restarted), "/data")
+							time.Sleep(10 * time.Second)
+						}
+					}
+					if index == len(erasures)-1 {
+						other.setAdjustment(nil)
+					} else {
+						other.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: logpos.Sequence(erasure.Sequence)})
+					}
+					counts = append(counts, formatRemoved(other.waitForCompletion(erasure).RemovedRecords))
+				}
+				if fmt.Sprint(counts) != test.expected {
+					t.Errorf("the counts are %v, expected %s", counts, test.expected)
+				}
+			}, cluster.RoleController)
+		})
+	}
+}
+
 // countRemovedRows has the last node of c remove rowCount rows for the erasure of value, runs fault, and returns the count of the erasure.
 func countRemovedRows(c *testCluster, value string, rowCount int, fault func()) string {
 	holder, remover := c.nodes[controllerCount], c.nodes[len(c.nodes)-1]

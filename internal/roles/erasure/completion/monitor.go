@@ -43,6 +43,7 @@ func NewMonitor(components ledger.Components, t *transport.Transport, getDiscove
 		isResolving, err := ledger.IsResolvingTraces(m.Group, *m.Ledger.State())
 		return isResolving && err == nil
 	}
+	m.serveCountedCopies()
 	m.Group.RunWhileLeader(m.runCompletion)
 	return m
 }

@@ -162,12 +162,14 @@ type removalCounter struct {
 	counted []countedRows
 	// The erasures through uncomparedThrough may share rows with a completion that counted lacks. They get no count.
 	uncomparedThrough logpos.Sequence
+	// inheritedCopyID, unless 0, names the counted rows of the previous leader, which are not loaded yet.
+	inheritedCopyID uint64
 }
 
 // newRemovalCounter continues from the departures that earlier leaders have committed.
 func (m *Monitor) newRemovalCounter() *removalCounter {
 	state := *m.Ledger.State()
-	c := &removalCounter{Monitor: m, departures: state.Departures, uncomparedThrough: state.CountsOverlapThrough}
+	c := &removalCounter{Monitor: m, departures: state.Departures, uncomparedThrough: state.CountsOverlapThrough, inheritedCopyID: state.CountedCopyID}
 	// Recovered controllers may not know every node that has left.
 	if isRecovered, err := checkControllersRecovered(m.Group, state); isRecovered || err != nil || !c.commitsDepartures() {
 		c.departures.IncompleteThrough = m.Ledger.Head()
@@ -184,6 +186,8 @@ func (c *removalCounter) commitsDepartures() bool {
 type countedRows struct {
 	ids           []uint64
 	through, head logpos.Sequence
+	// copyID is 0 unless copyCounted has sent ids.
+	copyID uint64
 }
 
 // countDistinctRows gives each row of removed to the earliest erasure that has it. sequences
@@ -282,9 +286,12 @@ func (c *removalCounter) countRemovals(ctx context.Context, before ledger.State,
 	}
 	// The erasures of a fork have other sequences than their tombstones, and get no count.
 	var sequences []logpos.Sequence
+	leavesOpen := false
 	if err := ledger.ScanOpenErasures(c.Group, before, func(erasure ledger.Erasure) bool {
 		if erasure.Relocation.GetShift() == 0 && completed.Covers(erasure.GetRequiredStamp()) {
 			sequences = append(sequences, erasure.Sequence)
+		} else {
+			leavesOpen = true
 		}
 		return erasure.Sequence < completed.Sequence
 	}); err != nil || len(sequences) == 0 {
@@ -294,9 +301,17 @@ func (c *removalCounter) countRemovals(ctx context.Context, before ledger.State,
 		After: after, Through: completed.Sequence, MaxIDCount: min(maxCollectedIDCount/max(len(nodes), 1), maxNodeIDCount),
 	})
 	result.IncompleteThrough = max(result.IncompleteThrough, incompleteThrough)
+	if c.inheritedCopyID != 0 && c.uncomparedThrough >= sequences[0] {
+		c.loadCounted(ctx, c.inheritedCopyID)
+	}
+	c.inheritedCopyID = 0
 	result.Counts = c.countDistinctRows(removed, sequences, after)
 	if slices.ContainsFunc(result.Counts, func(count ledger.RemovalCount) bool { return count.Count > 0 }) {
 		result.OverlapsThrough = c.Ledger.Head()
+		if (leavesOpen || result.OverlapsThrough > completed.Sequence) && len(c.counted) > 0 && ledger.CountedCopyGate.IsOpen(c.Controller.Map().ClusterVersion) {
+			result.CopyID = result.ID
+			c.copyCounted(ctx, result.ID)
+		}
 	}
 	return result, nil
 }

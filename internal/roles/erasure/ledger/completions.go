@@ -87,6 +87,9 @@ func (r *Replica) ApplyComplete(tx *control.Tx, request *CompleteRequest) (*bool
 	if request.Removals != nil {
 		added.Stamp, added.Removals = request.Removals.limitCompletion(writer.State, added.Stamp), &request.Removals.removalSummary
 		writer.State.CountsOverlapThrough = max(writer.State.CountsOverlapThrough, request.Removals.OverlapsThrough)
+		if request.Removals.OverlapsThrough != 0 {
+			writer.State.CountedCopyID = request.Removals.CopyID
+		}
 		writer.State.Departures = cmp.Or(request.Removals.Departures, writer.State.Departures)
 	}
 	if added.Stamp == writer.State.Completed {

@@ -13,6 +13,9 @@ const removalCountPrefix = "e/n/"
 // DeparturesGate covers CountedRemovals.Departures.
 var DeparturesGate = version.NewGate("erasure.counted_departures", 3)
 
+// CountedCopyGate covers CountedRemovals.CopyID and the calls that copy counted rows.
+var CountedCopyGate = version.NewGate("erasure.counted_copies", 3)
+
 // Departures lets the next controller leader tell whether a node has left, with its removals, while an erasure was open.
 type Departures struct {
 	// NodeCount is the number of decommissioned collectors and storage nodes.
@@ -46,6 +49,8 @@ type CountedRemovals struct {
 	Counts []RemovalCount  `json:"counts,omitempty"`
 	// OverlapsThrough, unless 0, is the last erasure to which another copy may credit a row of Counts.
 	OverlapsThrough logpos.Sequence `json:"overlaps_through,omitempty"`
+	// CopyID, unless 0, names the copy of those rows in the memory of the controllers.
+	CopyID uint64 `json:"copy_id,omitempty"`
 	// Departures, unless zero, replaces State.Departures.
 	Departures Departures `json:"departures,omitzero"`
 }

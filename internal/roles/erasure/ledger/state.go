@@ -51,7 +51,9 @@ type State struct {
 	Relocated        RelocatedRange  `json:"relocated,omitzero"`
 	// CountsOverlapThrough is the highest CountedRemovals.OverlapsThrough.
 	CountsOverlapThrough logpos.Sequence `json:"counts_overlap_through,omitempty"`
-	Departures           Departures      `json:"departures,omitzero"`
+	// CountedCopyID is the CopyID of the last CountedRemovals with an OverlapsThrough.
+	CountedCopyID uint64     `json:"counted_copy_id,omitempty"`
+	Departures    Departures `json:"departures,omitzero"`
 	// DownloadsLostAt is the time, in Unix nanoseconds, of the last CompleteRequest with HasLostDownloads.
 	DownloadsLostAt int64 `json:"downloads_lost_at,omitempty"`
 	// ControllersRecoveredAt is that of the last one with HasRecoveredControllers.
