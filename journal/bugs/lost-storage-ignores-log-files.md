@@ -24,8 +24,8 @@ A shard is different: once the link rows of a trace have expired, an erasure rem
 | Filter the batches, and hold the watermark until the resend | The collectors would be listed as blockers of every such erasure, and the hold would need its own record to outlast a restart. Not built. |
 | **Filter the batches, and derive their links in the spill** | Chosen. It also ends [the blocked erasure on full disks](overwritten-batch-on-full-disks.md). |
 
-**Cost.** A replica reads its log files twice at its start. An outage writes one copy of them, keeps it in memory, and decodes it again for new tombstones, at most once a second. Backups of regrouped batches stay for 30 s after the holders have returned. Not measured under load.
+**Cost.** A replica reads its log files twice at its start. An outage writes one copy of them, keeps it in memory, and decodes it again for new tombstones, at most once a second. Backups of regrouped batches stay for 30 s after the holders have returned. [Under load](../measurements/cost-of-kept-batches.md), an outage with an erasure a second takes 22 to 61% more CPU time on the collectors.
 
-**Limits.** A running log that truncates before the controllers find the nodes down has no copy left. A log that starts while the storage nodes respond discards its backups, also if their files are missing or damaged, and so does one that starts within seconds of the controllers if only a shard is lost. If the naming record of a trace is lost too, its other records return as those in a surviving shard would stay, and the receipt has `links_lost_at`.
+**Limits.** A running log that truncates before the controllers find the nodes down has no copy left. A log that starts while the storage nodes respond discards its backups, also if their files are damaged ([not if they are missing](backups-confirmed-by-an-empty-replica.md)), and so does one that starts within seconds of the controllers if only a shard is lost. If the naming record of a trace is lost too, its other records return as those in a surviving shard would stay, and the receipt has `links_lost_at`.
 
 **Tests.** `TestRecoveryOfStorageReturnsTheBatchesOfAStoppedLog`, the scenarios `lost-storage-beside-*` and `lost-shard*-beside-a-stopped-log`, and for the four bugs `erasure-across-an-interrupted-truncation`, `lost-storage-beside-a-stale-leader`, `lost-storage-beside-restarted-controllers` and `lost-storage-of-a-split-trace`.

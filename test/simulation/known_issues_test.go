@@ -19,6 +19,9 @@ var intermittentIssues = []struct {
 	name: "after a rule change a filing needs every earlier shard", scenarioNames: []string{"damaged-link-pages-of-spills"},
 	failurePattern: regexp.MustCompile(`FAILURE: liveness: timeout of filing an erasure of a rule change.*`),
 }, {
+	name: "the resend of a kept batch can lack a record", scenarioNames: []string{"lost-commit-with-failed-source"},
+	failurePattern: regexp.MustCompile(`FAILURE: recovery in the history, .* no read returns record .*, which a surviving disk has held`),
+}, {
 	name: "a failed run omits records with a trace if the window after their lost one survives", scenarioNames: []string{"last-copy-in-a-failed-round-before-a-surviving-window"},
 	failurePattern: regexp.MustCompile(`FAILURE: history, which starts at [^ ]+ \[missing_record: `),
 }}

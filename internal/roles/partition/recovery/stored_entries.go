@@ -122,19 +122,27 @@ func (o *OverwriteRepair) hasRunningStorageNode(placement *cluster.Partition) bo
 	})
 }
 
-// isStorageAvailable reports whether an active storage replica of placement responds, or is only cut off from this node.
+// isStorageAvailable reports whether an active storage replica of placement has what the log has left to storage, or is only cut off from this node.
 func (o *OverwriteRepair) isStorageAvailable(ctx context.Context, placement *cluster.Partition) bool {
 	// A new controller leader reports no node as down until it has detected that again.
 	if time.Since(*o.storageDownAt.Load()) > downDetectionTimeout {
 		return o.hasRunningStorageNode(placement)
 	}
+	o.log.Mutex.Lock()
+	durable := o.log.State.Durable
+	o.log.Mutex.Unlock()
 	return slices.ContainsFunc(placement.Storage, func(storage cluster.Replica) bool {
 		if storage.State != cluster.ReplicaActive || o.log.View.IsDown(storage.Node) {
 			return false
 		}
 		ctx, cancel := context.WithTimeout(ctx, voterTimeout)
 		defer cancel()
-		_, err := transfer.SourceReplica{Transport: o.log.Transport, Kind: transfer.Storage, Node: storage.Node, Partition: o.log.Partition}.Describe(ctx)
+		description, err := transfer.SourceReplica{Transport: o.log.Transport, Kind: transfer.Storage, Node: storage.Node, Partition: o.log.Partition}.Describe(ctx)
+		// A replica whose directory was deleted responds too.
+		if err == nil && description.Through < durable {
+			o.storageDownAt.Store(new(time.Now()))
+			return false
+		}
 		return err == nil
 	})
 }
