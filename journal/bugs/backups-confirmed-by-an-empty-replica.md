@@ -8,4 +8,4 @@
 
 **Test.** The same scenario: neither violation occurred in 24 runs. That is weak evidence for the linked records, which had appeared once in about 20.
 
-**What is left.** In 2 of those 24 runs the log kept and resent the batch, but no read returned one of its records. The cause is not found, and it is a known issue. A guess: the leader, or a retry that came first, left it out as possibly erased, which the check excuses only after the loss of a shard. A log that has seen storage up for 30 s also trusts the cluster map, and so keeps nothing for a replica that fails on a running node.
+**What is left.** In 2 of those 24 runs the log kept and resent the batch, but no read returned one of its records. The cause is not found, and it is a known issue. No link had expired, so that excuses nothing. Whether the scrub, the resend or the check is wrong is open. A log that has seen storage up for 30 s also trusts the cluster map, and so keeps nothing for a replica that fails on a running node.

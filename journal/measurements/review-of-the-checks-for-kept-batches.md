@@ -16,6 +16,8 @@ By an independent tester (a model) that wrote none of them, after [the earlier r
 | `HasFixedRules` | It hides no further bug. Without it, the two scenarios of lost shards passed. The three that file an erasure while storage is lost failed, in each run by the documented 503 of a filing after a rule change. So no scenario combines a rule change with an erasure of kept batches; on real processes, an alias after such an erasure held. |
 | Missing | No scenario had a vetoed or shared trace in kept batches, which [hid a bug](../bugs/link-searched-before-the-resend-of-its-veto.md). |
 
+The 13 scenarios of these changes and the 2 of the review each passed 20 of 20 runs with their fixed seed.
+
 ## Seed 4
 
 `last-copy-in-a-failed-first-round` fails in the seeds 4, 7, 9 and 10 of 0 to 11. **The product is at fault.** In each, every row shard of the window with the rows was lost. The surviving shard belongs to the next window, which has 1 to 7 rows that arrived 90 s later. The holder cannot tell which of the two windows took its rows, so it omits the records with a trace and without an owner.
