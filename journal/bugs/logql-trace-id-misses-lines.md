@@ -12,4 +12,4 @@ The key filters of pages cannot prove that the attribute is absent: they hold ha
 
 **Tests.** `TestCompatibleAPIs/LokiDifferences/TraceIDOutsideTheIndex`, which was an expected failure, and `TestHintWithATraceSelectsBoth`.
 
-**Cost.** The locator no longer skips segments, so the query reads the value filters of each one in its time range, and every page of the last minute. It is scheduled as a scan. That is not measured.
+**Cost.** The locator no longer skips segments, so the query reads the value filters of each one in its time range, and every page of the last minute. It is scheduled as a scan. Over 300,000 lines of the last minute, three nodes took 22 to 23 ms of CPU, against 5 to 7 for the lookup, which missed one of the two lines, and 68 to 76 for `=~`. Those are medians of seven queries on a busy host. A large store is not measured.

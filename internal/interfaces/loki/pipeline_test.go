@@ -161,14 +161,22 @@ func TestPipelineErrors(t *testing.T) {
 	}
 }
 
-// The expected result is that of Loki 3.5.8.
+// The expected results are those of Loki 3.5.8.
 func TestUndocumentedResultsOfLoki(t *testing.T) {
-	test := pipelineCase{source: `{} | json x="a.b"`, lines: `{"a"::{"b":1}}`, expected: `{"a"::{"b":1}} {x=1}`}
-	var violation error
-	if results, _ := evaluateCase(t, openEmptyView(t), test); strings.Join(results, ";") != test.expected {
-		violation = fmt.Errorf("%s on %q = %q, expected %q", test.source, test.lines, results, test.expected)
+	view := openEmptyView(t)
+	for name, test := range map[string]pipelineCase{
+		"StrayColon":         {source: `{} | json x="a.b"`, lines: `{"a"::{"b":1}}`, expected: `{"a"::{"b":1}} {x=1}`},
+		"AddressBeforeColon": {source: `{} |= ip("2001:db8::/32")`, lines: `from 2001:db8::1: x`},
+		"ColorWithColons":    {source: `{} | decolorize`, lines: "\x1b[38:5:12mx", expected: `:5:12mx {}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var violation error
+			if results, _ := evaluateCase(t, view, test); strings.Join(results, ";") != test.expected {
+				violation = fmt.Errorf("%s on %q = %q, expected %q", test.source, test.lines, results, test.expected)
+			}
+			require.ExpectFailure(t, "LogQL differs from Loki where its documentation is silent", violation)
+		})
 	}
-	require.ExpectFailure(t, "json with a list recovers from a defect in the middle of a line differently than Loki", violation)
 }
 
 func TestCanceledOperatorsAreNoInvalidQuery(t *testing.T) {
