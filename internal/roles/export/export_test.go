@@ -326,6 +326,22 @@ func TestHolderRestart(t *testing.T) {
 	c.waitForLinkRelease()
 }
 
+func TestExportFailsAtTheSixthRestartOfItsHolder(t *testing.T) {
+	const maxRestartCount = 5
+	c := newSmallCluster(t)
+	c.pauseScan = make(chan struct{})
+	id := c.createExport("traces", "", 100)
+	for range maxRestartCount + 1 {
+		waitUntil(t, "the export is scanning", func() bool { return c.scanOffset.Swap(0) != 0 })
+		c.startHolder(c.crashHolder())
+	}
+	c.waitForState(id, client.ExportFailed)
+	if paths := listFiles(t, c.holderFS); len(paths) > 0 {
+		t.Errorf("%q of a failed export remain", paths)
+	}
+	c.waitForLinkRelease()
+}
+
 func TestDeleteAndExpiry(t *testing.T) {
 	c, ctx := newSmallCluster(t), context.Background()
 	deleted, expired := c.waitForState(c.createExport("logs", "", 0), client.ExportReady), c.waitForState(c.createExport("metrics", "", 0), client.ExportReady)
