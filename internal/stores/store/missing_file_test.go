@@ -43,3 +43,18 @@ func TestVerificationFindsASegmentThatWasDeletedWhileOpen(t *testing.T) {
 		}
 	})
 }
+
+// A verification pins no segment, so the store can remove one between its last read and the lookup of its name.
+func TestVerificationReportsNoSegmentThatTheStoreHasRemoved(t *testing.T) {
+	runWithStore(t, Config{}, Options{DefersMerges: true}, func(t *testing.T, f *fixture) {
+		f.append(1, 1)
+		waitForBackgroundWork()
+		set := f.set
+		set.mutex.Lock()
+		verified := set.verifier.queue.Front().Value.(*entry)
+		set.mutex.Unlock()
+		set.update(func() { set.reclassifyLocked(verified, func() { verified.isRetired = true }) })
+		require.NoError(t, f.fs.Remove(set.getPath(verified)))
+		require.NoError(t, set.verifier.checkDirectoryEntry(verified))
+	})
+}

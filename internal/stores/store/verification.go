@@ -119,7 +119,7 @@ func (v *verifier) checkDirectoryEntry(e *entry) error {
 	_, err := v.set.env.FS.Stat(v.set.getPath(e))
 	v.set.mutex.Lock()
 	defer v.set.mutex.Unlock()
-	if errors.Is(err, os.ErrNotExist) && e.queued != nil {
+	if errors.Is(err, os.ErrNotExist) && !e.isRetired {
 		return fmt.Errorf("%w: its file was deleted while it was open", segment.ErrCorrupt)
 	}
 	return nil
