@@ -17,7 +17,7 @@
 
 **Wrong guess.** We expected the receiver's 20 MiB to keep a body below the 64 MiB of a node. The Collector encodes a request anew, with empty fields: empty logs grow 4 times and empty spans 5 times. So the gateway still splits, at 64 MiB. That gives two parts at most, of different sizes, and takes millions of records without a timestamp.
 
-**What remains.** One record with over 4 million subjects, or above 16 MiB, is refused through a gateway as it is without one. A retry sends the stored parts again. By arithmetic, a resource of 10 MiB with millions of records has thousands of parts, which need longer than the 10 minutes of an upload. That request would stay queued and hold one of ten consumers.
+**What remains.** One record with over 4 million subjects, or above 16 MiB, is refused through a gateway as it is without one. A retry sends the stored parts again. A resource of 10 MiB with 900,000 logs, the most with timestamps that the receiver takes, needed 148 s, and its retry 114 s. By arithmetic, millions of records without one need longer than the 10 minutes of an upload. That request would stay queued and hold one of ten consumers.
 
 **Cost.** A failed attempt and an empty commit for each halving. Each part waits for admission by itself. A node of 0.4.0 discards a request above 250,000 records, as its own gateway did.
 
