@@ -409,9 +409,12 @@ func (c *connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 	case id <= c.lastStreamID && c.resets.mayContain(id): // The trailers of a request that is answered.
 	case id <= c.lastStreamID:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
-	case c.isDraining || len(c.streams) == maxStreamCount || !c.admitsStream(sizeBytes) || c.ctx.Err() != nil:
+	case c.isDraining || len(c.streams) == maxStreamCount || c.ctx.Err() != nil:
 		c.lastStreamID = id
 		c.resetStream(id, http2.ErrCodeRefusedStream)
+	case !c.admitsStream(sizeBytes):
+		c.lastStreamID = id
+		c.sendOverloadResponse(frame)
 	default:
 		c.lastStreamID = id
 		opened := newStream(c, frame)

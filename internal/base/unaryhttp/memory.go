@@ -35,6 +35,15 @@ func (c *connection) admitsStream(sizeBytes int64) bool {
 	return len(c.streams) == 0 && sizeBytes <= maxExemptStreamBytes || !c.server.exceedsBudget(c.server.usage.streamBytes.Load()+sizeBytes)
 }
 
+// sendOverloadResponse ends the stream of frame without a handler. REFUSED_STREAM would not do: grpc-go
+// repeats such a call at once, and can report the second refusal as a permanent error. The caller holds c.mutex.
+func (c *connection) sendOverloadResponse(frame *http2.MetaHeadersFrame) {
+	refused := stream{connection: c, id: frame.StreamID, header: c.server.OverloadHeader}
+	if refused.sendHeaders(false, true); !frame.StreamEnded() {
+		c.resetStream(frame.StreamID, http2.ErrCodeNo)
+	}
+}
+
 // addUnreadBytes records a change in the capacity of the chunks of c. The caller holds c.mutex.
 func (c *connection) addUnreadBytes(byteCount int) {
 	c.server.usage.unreadBytes.Add(int64(byteCount))

@@ -48,6 +48,8 @@ type Server struct {
 	// BudgetBytes, unless 0, bounds both the streams and the unread data of all connections. Beyond the first, a connection
 	// gets only one stream. Beyond the second, it is not read while it has unread data.
 	BudgetBytes int64
+	// OverloadHeader is the response, with status 200, to a stream beyond BudgetBytes.
+	OverloadHeader http.Header
 	// ConnState, unless nil, is as in http.Server.
 	ConnState func(net.Conn, http.ConnState)
 	Logger    *slog.Logger

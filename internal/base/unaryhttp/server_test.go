@@ -388,7 +388,9 @@ func TestBandwidthPingWaitsAndDelaysNoKeepalive(t *testing.T) {
 
 func runWithBudget(t *testing.T, budgetBytes int64, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		runOnNetwork(t, simnet.New(1).AddHost("a").NewEnv(vfs.NewMem()).Network, "a:4317", test, func(s *unaryhttp.Server) { s.BudgetBytes = budgetBytes })
+		runOnNetwork(t, simnet.New(1).AddHost("a").NewEnv(vfs.NewMem()).Network, "a:4317", test, func(s *unaryhttp.Server) {
+			s.BudgetBytes, s.OverloadHeader = budgetBytes, http.Header{"Grpc-Status": {"14"}}
+		})
 	})
 }
 
@@ -413,6 +415,18 @@ func TestStreamsOfAllConnectionsShareABudget(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestStreamBeyondTheBudgetGetsAResponse(t *testing.T) {
+	runWithBudget(t, 1, func(f *fixture) {
+		client := f.dial()
+		openStream(client.Framer, 1, "/block")
+		openStream(client.Framer, 3, "/block")
+		require.NoError(f, client.WriteData(3, true, []byte("body")))
+		require.NoError(f, client.WritePing(false, [8]byte{1}))
+		require.NoError(f, client.socket.SetReadDeadline(time.Now().Add(time.Second)))
+		require.Equal(f, "200 reset:NO_ERROR ping:1 ", client.describeFrames())
 	})
 }
 

@@ -35,6 +35,8 @@ var errCompressionFlag = status.Errorf(status.InvalidArgument, "the compression 
 
 var errCallEnded = status.Errorf(status.Unavailable, "the call has ended before its message was read")
 
+var errTooManyCalls = status.Errorf(status.Unavailable, "the node is running its limit of gRPC calls: retry")
+
 var signalByGRPCPath = map[string]record.Signal{
 	"/opentelemetry.proto.collector.trace.v1.TraceService/Export":     record.Traces,
 	"/opentelemetry.proto.collector.logs.v1.LogsService/Export":       record.Logs,
@@ -48,9 +50,11 @@ func (s *Service) NewGRPCServer(mux *api.Mux, tlsConfig *tls.Config) *unaryhttp.
 	if tlsConfig = tlsConfig.Clone(); tlsConfig != nil {
 		tlsConfig.NextProtos = []string{"h2"}
 	}
+	overloadHeader := http.Header{"Content-Type": {grpcContentType}}
+	setGRPCError(overloadHeader, new(http.Request), errTooManyCalls)
 	return &unaryhttp.Server{
 		Handler:   http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveGRPC(w, r, mux) }),
-		TLSConfig: tlsConfig, IOTimeout: readTimeout, IdleTimeout: grpcIdleTimeout, Logger: s.logger,
+		TLSConfig: tlsConfig, IOTimeout: readTimeout, IdleTimeout: grpcIdleTimeout, OverloadHeader: overloadHeader, Logger: s.logger,
 	}
 }
 

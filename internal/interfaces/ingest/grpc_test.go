@@ -160,3 +160,22 @@ func TestGRPCShutdownAnswersRequestInFlight(t *testing.T) {
 		require.NoError(t, <-stopped)
 	})
 }
+
+func TestGRPCCallBeyondTheBudgetGetsARetryDelay(t *testing.T) {
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		listener, server := f.listen(), f.service.NewGRPCServer(f.mux, nil)
+		server.BudgetBytes = 1
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+		exporter := ptraceotlp.NewGRPCClient(f.dialGRPC(listener.Addr().String(), insecure.NewCredentials()))
+		f.reply = func(context.Context, *protocol.AppendRequest) (*protocol.AppendResponse, error) {
+			_, err := exporter.Export(f.newGRPCContext(), newTraceRequest(t, 1))
+			if refusal := grpcstatus.Convert(err); refusal.Code() != codes.Unavailable || len(refusal.Details()) != 1 {
+				t.Errorf("the second call has the error %v, expected UNAVAILABLE with a retry delay", err)
+			}
+			return &protocol.AppendResponse{}, nil
+		}
+		_, err := exporter.Export(f.newGRPCContext(), newTraceRequest(t, 1))
+		require.NoError(t, err)
+	})
+}
