@@ -55,6 +55,10 @@ func TestCompactionOfEitherCopyIsNoFork(t *testing.T) {
 		})
 		ledgertest.RunOnEmptyLedger(t, func(r *ledger.Replica, tx *control.Tx) error {
 			mergeError := errors.Join(writeHistory(r, tx, test.ledger), NewRestorer(r).BeginRestore(tx, "", true), NewRestorer(r).MergeBackup(tx, pairs))
+			isCompacted, compactionError := IsHistoryCompacted(tx)
+			if !isCompacted && !test.isFork {
+				t.Errorf("%s: the ledger is not marked as compacted, so an export cannot replace the backup", name)
+			}
 			isFork, forkError := ledger.HasKeys(tx, movedDeltaPrefix)
 			state, stateError := ledger.ReadState(tx)
 			tombstoneCount := 0
@@ -62,7 +66,7 @@ func TestCompactionOfEitherCopyIsNoFork(t *testing.T) {
 			if isFork != test.isFork || tombstoneCount != test.tombstoneCount {
 				t.Errorf("%s: fork = %t with %d tombstones, expected %t with %d", name, isFork, tombstoneCount, test.isFork, test.tombstoneCount)
 			}
-			return errors.Join(mergeError, forkError, stateError, err)
+			return errors.Join(mergeError, compactionError, forkError, stateError, err)
 		})
 	}
 }

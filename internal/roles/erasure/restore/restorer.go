@@ -207,6 +207,10 @@ func (r *backupMerger) restoreDelta(pair control.Pair) error {
 	// A compaction of either copy changes the bounds of empty deltas, which is no fork.
 	if head := r.State.Head.Sequence; delta.After < min(head, max(r.State.Links.CompactedThrough, r.Backup.Links.CompactedThrough)) && ledger.IsCompactable(&delta) {
 		isShared, err := ledger.HasOnlyCompactableDeltas(r.Tx, delta.After, delta.Through)
+		if isShared {
+			// The history digest of the backup cannot be computed from these deltas, as IsHistoryCompacted must tell.
+			r.State.Links.CompactedThrough = max(r.State.Links.CompactedThrough, 1)
+		}
 		if err != nil || isShared && delta.Through <= head {
 			return err
 		} else if isShared {
