@@ -63,8 +63,9 @@ func (s Size) GetCompiledBytes() int {
 // Parse is syntax.Parse with the flags of regexp.Compile. It returns ErrTooManyClasses or a *syntax.Error, whose text quotes expression.
 func Parse(expression string) (*syntax.Regexp, Size, error) {
 	classCount := strings.Count(expression, `\p`) + strings.Count(expression, `\P`)
-	if caseFoldingFlag.MatchString(expression) {
-		classCount += len(unicodeRangeEnd.FindAllStringIndex(expression, MaxUnicodeClassCount+1))
+	// A hyphen before the first bracket is literal, as in a list of names.
+	if _, classes, hasClass := strings.Cut(expression, "["); hasClass && caseFoldingFlag.MatchString(expression) {
+		classCount += len(unicodeRangeEnd.FindAllStringIndex(classes, MaxUnicodeClassCount+1))
 	}
 	if classCount > MaxUnicodeClassCount {
 		return nil, Size{}, ErrTooManyClasses

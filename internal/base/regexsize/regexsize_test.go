@@ -51,6 +51,13 @@ func TestParseRefusesManyUnicodeClasses(t *testing.T) {
 	}
 }
 
+func TestHyphensBeforeAnyClassAreNoRanges(t *testing.T) {
+	for _, suffix := range []string{"", "[0-9]+"} {
+		_, _, err := Parse("(?i)(?:" + strings.Repeat("店舗-東京|", MaxUnicodeClassCount+1) + "svc-กรุง)" + suffix)
+		require.NoError(t, err)
+	}
+}
+
 func FuzzCompileEqualsRegexp(f *testing.F) {
 	for _, expression := range []string{`^a|^b`, `^(a)(?P<b>b*)$`, `(?i)^k{2,5}`, `^\Qa(`, `(?:a*)*x{0}`, `^(?:a|){3,}`, `{2}`, ``} {
 		f.Add(expression, "abKk{2}")
