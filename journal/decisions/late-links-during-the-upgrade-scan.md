@@ -22,3 +22,13 @@ The index of a segment has 32 bits of a trace hash and a page number for each mo
 | Now | 1.39 s | 0.03 to 0.1 s | 0 |
 
 The first search reads the IDs of all spans and logs that are left of that day, and whole pages where a record may move. At the read rate of the backfill that is up to an hour at 25 TB a node, which was not measured. Reads with a record of a late link get 503 meanwhile, as when link rows are unreadable, and discovery waits. The index takes 8 bytes for each trace and page outside the memory budget, until the scan has passed. One request has a new field, from cluster version 3.
+
+**Under steady late links.** An independent tester (a model) upgraded three processes on four cores of a busy machine, with 3 million such logs. One run each; the times are the slowest request.
+
+| Late links a second | Scan | Read of a late link's trace | Other trace | Count of another service | Ingest | Filing | Highest anonymous memory of a node |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0 | 26 s | | 0.05 s | 0.05 s | 0.05 s | 0.05 s | 216 MiB |
+| 110 | 35 s | 8.7 s | 0.11 s | 0.16 s | 0.09 s | 0.11 s | 273 MiB |
+| 12,000 | 32 s | 7.5 s | 0.22 s | 3.4 s | 0.14 s | 0.13 s | 458 MiB |
+
+No request failed, and the 314 checked traces had the right verdict. Reads of a late link waited only for the first search. In the last run, over 1,024 entries were open, at which every count waits. Its memory grew until the end, with 380,000 link tombstones, none of which expires during the scan.

@@ -271,6 +271,43 @@ func TestIdentityInATextTraceVetoesALateLink(t *testing.T) {
 	require.NoError(t, violation)
 }
 
+// The filing has released the owner of the trace without a verdict, which must not stand for that of a late link.
+func TestDeferredLinkSettlesNoLateLink(t *testing.T) {
+	traceID := fmt.Sprintf("%032x", 1)
+	logs := []storedLog{{traceID, "user.id=59990020"}, {traceID, "Storgata 1"}, newTextLog(fmt.Sprintf("%032x", 2), "kept")}
+	sendLateLinkAfterRelease := func(c configuredCluster) {
+		_, err := c.admin.FileErasure(c.t.Context(), client.ErasureRequest{Subjects: []client.Subject{{Key: "user.id", Value: "59990020"}}})
+		require.NoError(c.t, err)
+		time.Sleep(5 * time.Second)
+		sendLateLink(traceID, "user.id=48213007", 0)(c)
+		var response map[string]any
+		require.NoError(c.t, c.admin.DoJSON(c.t.Context(), "POST", "/api/v1/query", map[string]any{"signal": "logs"}, &response))
+		if records := fmt.Sprint(response["records"]); strings.Contains(records, "Storgata 1") {
+			c.t.Errorf("a read after the 200 of the late link returns %s, expected no record of its trace", records)
+		}
+	}
+	require.NoError(t, errors.Join(eraseAndActDuringUpgradeScan(t, time.Hour, 10*time.Second, shardDirectory, sendLateLinkAfterRelease, []string{formatStoredLogs(logs)})))
+}
+
+// The first records are within the horizon of the stored or dropped naming records, and beyond that of the late links.
+func TestLateLinkDuringTheUpgradeScanCoversNoEarlierLink(t *testing.T) {
+	const rider = "user.id=48213007"
+	var linked, late []storedLog
+	for number := 1; number <= 3; number++ {
+		traceID := fmt.Sprintf("%032x", number)
+		linked = append(linked, storedLog{traceID, fmt.Sprint("Storgata ", number)}, newTextLog(traceID, fmt.Sprint("Kirkegata ", number)))
+		late = append(late, storedLog{traceID, rider})
+	}
+	namings := formatStoredLogs([]storedLog{late[0], newTextLog(late[1].traceID, rider)})
+	batches := []string{formatStoredLogs(linked), formatStoredLogs([]storedLog{{body: "kept filler"}}), formatServiceLogs("noisy", 3, "48213007", 1), namings}
+	sendLateLinks := func(c configuredCluster) {
+		c.requireResponse("", "late", formatStoredLogs(late))
+		time.Sleep(5 * time.Second)
+	}
+	violation, _ := eraseAndActDuringUpgradeScan(t, 40*time.Second, 15*time.Second, shardDirectory, sendLateLinks, batches)
+	require.NoError(t, violation)
+}
+
 // The late marker of the second batch keeps a link row, which leads the search to records whose values it does not read.
 func TestLateLinkDuringTheUpgradeScanEndsAtTheHorizon(t *testing.T) {
 	traceID := fmt.Sprintf("%032x", 1)

@@ -62,7 +62,12 @@ func (d *derivedLink) isCoveredBy(groups link.KeyGroups, found *tombstone.Link) 
 	case found.IsShared:
 		return found.Owner.Key == d.marker.Key
 	}
-	return (found.Owner.Key == d.marker.Key || groups.IsPersonKey(found.Owner.Key)) && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
+	return (found.Owner.Key == d.marker.Key || groups.IsPersonKey(found.Owner.Key)) && d.isInRoundsOf(found)
+}
+
+// isInRoundsOf reports whether the rounds of found include those of the records that d links.
+func (d *derivedLink) isInRoundsOf(found *tombstone.Link) bool {
+	return !found.OmitsEarlierRounds && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
 }
 
 // areMergedOwnersRemoved reports whether the digests of the subject of d under the keys that are merged

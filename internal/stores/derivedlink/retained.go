@@ -59,7 +59,7 @@ func (d *derivedLink) isObsolete(view *tombstone.View) (bool, error) {
 		if found.IsShared {
 			return found.SharesKey(view.Matcher().KeyGroups(), link.PersonKey)
 		}
-		return view.Matcher().KeyGroups().IsPersonKey(found.Owner.Key) && (d.throughRound == 0 || found.MayMatchRounds(d.afterRound, d.throughRound))
+		return view.Matcher().KeyGroups().IsPersonKey(found.Owner.Key) && d.isInRoundsOf(&found)
 	}), err
 }
 

@@ -35,6 +35,8 @@ type Link struct {
 	Trace record.TraceDigest
 	// FirstRound and LastRound are 0 if no committed round has such a row.
 	FirstRound, LastRound layout.Round
+	// OmitsEarlierRounds is set if rounds before FirstRound may have records that an earlier link of the trace must remove.
+	OmitsEarlierRounds bool
 	// IsShared is true if Owner is not linked to the trace. Its records stay, and its link rows lose Owner.
 	IsShared bool
 	// IsVetoed is set with IsShared unless the cause is link.SharedTrace. The link rows then get no shared marker.
@@ -80,6 +82,10 @@ func (l *Link) MayMatchRounds(after, through layout.Round) bool {
 // its erasure, so a later arrival comes from a collector whose uptime was ahead, and does not protect it.
 func (l *Link) settles(owner record.Owner, arrival time.Duration) bool {
 	if link.GetKind(owner) == link.Pending {
+		// The release of a deferred link or of a merged owner is vetoed without a verdict.
+		if l.InvalidatesOwner && l.IsVetoed {
+			return false
+		}
 		// The tombstone of another erasure does not remove the affixed IDs of the subject of the marker.
 		coversErasure := l.IsShared || link.GetMarkerNumber(owner) == uint64(l.Erasure)
 		return coversErasure && owner.Key == l.Owner.Key && arrival <= l.SettledThrough
@@ -95,14 +101,16 @@ const (
 	// linkFirstAccountKey is the lowest bit of link.ProtectsAccounts.
 	linkFirstAccountKey
 	linkInvalidatesOwner = linkFirstAccountKey << len(link.AccountKeyNames)
-	// linkHasExtension is set if a second byte of flags follows. That has the two flags below and the other bits of Protection.
-	linkHasExtension    = linkInvalidatesOwner << 1
-	linkIsVetoed        = 1
-	linkWasAlwaysVetoed = 2
+	// linkHasExtension is set if a second byte of flags follows. That has the three flags below and the other bits of Protection.
+	linkHasExtension       = linkInvalidatesOwner << 1
+	linkIsVetoed           = 1
+	linkWasAlwaysVetoed    = 2
+	linkOmitsEarlierRounds = 4
 )
 
 func (l *Link) encodeExtension() byte {
-	return codec.EncodeBool(l.IsVetoed)*linkIsVetoed | codec.EncodeBool(l.WasAlwaysVetoed)*linkWasAlwaysVetoed | byte(l.Protection&^link.ProtectsAccounts)
+	return codec.EncodeBool(l.IsVetoed)*linkIsVetoed | codec.EncodeBool(l.WasAlwaysVetoed)*linkWasAlwaysVetoed |
+		codec.EncodeBool(l.OmitsEarlierRounds)*linkOmitsEarlierRounds | byte(l.Protection&^link.ProtectsAccounts)
 }
 
 const (
@@ -171,7 +179,7 @@ func (l *Link) decode(input *codec.Decoder) {
 	copy(l.Trace[:], input.ReadBytes(uint64(len(l.Trace))))
 	l.FirstRound, l.LastRound = 0, 0
 	l.IsShared, l.IsVetoed, l.InvalidatesOwner = flags&linkIsShared != 0, extension&linkIsVetoed != 0, flags&linkInvalidatesOwner != 0
-	l.WasAlwaysVetoed = extension&linkWasAlwaysVetoed != 0
+	l.WasAlwaysVetoed, l.OmitsEarlierRounds = extension&linkWasAlwaysVetoed != 0, extension&linkOmitsEarlierRounds != 0
 	l.Protection = link.Protection(flags/linkFirstAccountKey)&link.ProtectsAccounts | link.Protection(extension)&^link.ProtectsAccounts
 	if flags&linkHasRounds != 0 {
 		l.LastRound = l.CommittedRound - layout.Round(input.ReadZigzag())

@@ -35,7 +35,7 @@ func makeLinkDelta(after, through logpos.Sequence, linkCount uint64) Delta {
 			added := Link{
 				Sequence: sequence, Erasure: 1, Owner: record.Owner{Digest: makeDigest(uint64(sequence)), Key: record.KeyID(index / 600)},
 				SettledThrough: time.Duration(sequence) * time.Minute, CommittedRound: 90, Trace: makeTrace(uint64(sequence*logpos.Sequence(linkCount-1) + logpos.Sequence(index))), IsShared: index%7 == 0,
-				Protection: link.Protection(index % 32), IsVetoed: index%7 == 3,
+				Protection: link.Protection(index % 32), IsVetoed: index%7 == 3, OmitsEarlierRounds: index%5 == 2,
 			}
 			if index%50 == 1 {
 				added.FirstRound, added.LastRound = 3, layout.Round(3+index)

@@ -54,6 +54,8 @@ type evidence struct {
 	hasUnlinkedRecord bool
 	// hasUnvetoedMention is set if a round may have stored an erased mention as an owner.
 	hasUnvetoedMention bool
+	// omitsEarlierRounds is set by omitUnverifiedRounds.
+	omitsEarlierRounds bool
 	// erasedSet holds the owners of erased, and is nil up to maxTrackedOwnerCount of them.
 	erasedSet map[record.Owner]bool
 	// rounds covers every regrouped record, and lateRounds those before a late link.
@@ -125,6 +127,7 @@ func (e *evidence) appendLinks(dst []tombstone.Link, trace record.TraceDigest, u
 			Erasure: erased.erasure, Owner: erased.Owner, Trace: trace, FirstRound: rounds.first, LastRound: rounds.last, Protection: groups.FindProtection(e.owners, erased.Key),
 		}
 		found.SetVerdict(e.decideLink(groups, erased.Owner))
+		found.OmitsEarlierRounds = e.omitsEarlierRounds && !found.IsShared
 		dst = append(dst, found)
 	}
 	for _, merged := range e.listMergedOwners(groups) {

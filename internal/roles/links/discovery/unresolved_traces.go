@@ -48,6 +48,7 @@ func (p *pass) omitUnverifiedRounds(summariesByTrace map[record.TraceDigest]*evi
 				break
 			}
 		}
+		summary.omitsEarlierRounds = true
 		summary.rounds.omitBefore(first)
 		summary.lateRounds.omitBefore(first)
 		for index := range summary.erased {
