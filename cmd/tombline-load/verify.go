@@ -142,13 +142,15 @@ every open batch and erasure, and reads everything back, which takes at least 30
 	flags.BoolVar(&f.config.HasLateAliases, "late-aliases", false, "add each alias of --subjects-per-alias after the erasures of its subjects, with a text marker")
 	flags.BoolVar(&f.config.HasOtherParty, "other-party", false, "permanently add another party's key to the matching rules")
 	flags.DurationVar(&f.config.LinkHorizon, "link-horizon", verify.DefaultLinkHorizon, "link_horizon of the cluster")
+	flags.DurationVar(&f.config.RaisedLinkHorizon, "raise-link-horizon", 0, "permanently raise link_horizon to this value after a third of --duration")
+	flags.BoolVar(&f.config.SpansUpgrade, "spans-upgrade", false, "the cluster starts at cluster version 2, as with release 0.4.0, and may be upgraded during the run")
 	flags.DurationVar(&f.config.Retention, "retention", 0, "retention of the cluster, if records can expire during the run")
 	flags.DurationVar(&f.config.ExpiryDelay, "expiry-delay", 0, "cluster uptime after --retention by which a record must be gone (default: a tenth of it and a minute)")
 	grpcAddresses := flags.StringSlice("grpc-address", nil, "HOST:PORT of the nodes, to send half of the protobuf batches over gRPC")
 	flags.Uint64Var(&f.config.Seed, "seed", 0, "seed of the random choices (default random)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		defer f.closeGRPCConnections()
-		f.config.HasMalformedRecords, f.config.HasSlowExports = true, true
+		f.config.HasMalformedRecords, f.config.HasSlowExports, f.config.RaiseDelay = true, true, *duration/3
 		recorder, err := f.newRecorder(*grpcAddresses...)
 		if err != nil {
 			return err

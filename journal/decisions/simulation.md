@@ -227,3 +227,11 @@ Links now expire only when every spill and storage replica reports that it has d
 In seed 1749, two disks were lost while a log had four voters. `recover` continued from one of the two survivors, and the other deleted its log a second before the new replica had caught up, which breaks I4. It now keeps its files until then. The wait ends after 30 s, and does not start without a free collector, because the replacement may fit only on that node.
 
 The change to the check of seed 573 was reviewed by a model that did not write it. It exempts the same positions as before, and keeps an observation for each.
+
+## Upgrades, expiry and raised horizons in random seeds
+
+The bugs of linked records needed several of these at once, and each had only a scenario of its own. Six seeds in 23 now form at cluster version 2, or have a retention of 45 s, or both. A read must return a record only from 30 s after its 200, so a shorter retention would require nothing, and the faults of those seeds last 90 s to meet the expiry. A first version drew both at random. It changed three of the four default seeds, so the remainder of the seed selects them.
+
+The recorder now makes the raise, so the history has it. The raised horizon is required of two records that are both sent after its 200, unless a recovery of the controllers may have undone it. Across an upgrade, a rejected record may link, and must once the recorder has seen the end of the scan.
+
+Destructive operations follow the finalization, because their checks require fixes of cluster version 3. The workload has no trace ID in text: the checker has no model of a record that changes its trace. Both bugs that an independent tester (a model) found in the scan on the same day needed a long scan, which a simulated store does not have.

@@ -2,13 +2,11 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/torvik/tombline/client"
-	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
 
@@ -25,17 +23,6 @@ func upgradeAmongFaults(i simulator.Injector) {
 	defer faults.Wait()
 	defer stopFaults()
 
-	restartMachines := func(isUpgraded bool, machines []*simulator.Machine) {
-		for _, m := range machines {
-			i.Logf("%s restarts, upgraded: %t", m.Name, isUpgraded)
-			start := i.ShutDown(m)
-			i.Sleep(simulator.DrawDuration(i.Random, 0, 3*time.Second))
-			m.Update(func() { m.IsUpgraded = isUpgraded })
-			m.HoldDown(simulator.StopKill)()
-			start()
-			i.Sleep(simulator.DrawDuration(i.Random, time.Second, 4*time.Second))
-		}
-	}
 	// An ingest rule needs the version after the baseline.
 	limitToken := func(ctx context.Context, c *client.Client) error {
 		_, err := c.LimitToken(ctx, client.TokenLimitRequest{Name: "unused", RecordsPerSecond: 1})
@@ -52,25 +39,17 @@ func upgradeAmongFaults(i simulator.Injector) {
 			return nil
 		})
 	}
-	finalizeUpgrade := func(ctx context.Context, c *client.Client) error {
-		finalized, err := c.FinalizeUpgrade(ctx)
-		if err == nil && finalized.Version != uint32(version.Supported.Max) {
-			// No boot of an upgraded node is committed yet.
-			return fmt.Errorf("the cluster has version %d", finalized.Version)
-		}
-		return err
-	}
 
 	machines := i.ListMachines()
 	i.Random.Shuffle(len(machines), func(first, second int) { machines[first], machines[second] = machines[second], machines[first] })
 	half := machines[:len(machines)/2]
-	restartMachines(true, half)
-	requireConflict("the finalization", finalizeUpgrade)
+	i.RestartWithRelease(true, half)
+	requireConflict("the finalization", simulator.FinalizeUpgrade)
 	requireConflict("an ingest rule", limitToken)
-	restartMachines(false, half)
-	restartMachines(true, machines)
+	i.RestartWithRelease(false, half)
+	i.RestartWithRelease(true, machines)
 	requireConflict("an ingest rule", limitToken)
-	i.RetryUntilSuccess("the finalization", finalizeUpgrade)
+	i.RetryUntilSuccess("the finalization", simulator.FinalizeUpgrade)
 	i.RetryUntilSuccess("an ingest rule", limitToken)
-	restartMachines(true, half)
+	i.RestartWithRelease(true, half)
 }

@@ -142,15 +142,15 @@ type checker struct {
 	completedAt map[string]Instant
 	// aliases maps the index of an alias to the instants of its rule change, which is completed with its backfill.
 	aliases map[int]subjectFacts
-	// otherParty holds the instants of the KindOtherParty.
-	otherParty subjectFacts
+	// Each of these holds the instants of the operations of one kind.
+	otherParty, horizonRaise, upgrade subjectFacts
 }
 
 func newChecker(history *History, report *Report, shared *sharedFacts) *checker {
 	c := &checker{
 		history: history, report: report, shared: shared, operations: map[Kind][]*Operation{},
 		batches: make([]batchFacts, len(history.Batches)), subjects: map[int]subjectFacts{}, completedAt: map[string]Instant{},
-		aliases: map[int]subjectFacts{}, otherParty: getFacts(nil, 0),
+		aliases: map[int]subjectFacts{},
 	}
 	for index := range history.Operations {
 		c.ordered = append(c.ordered, &history.Operations[index])
@@ -189,13 +189,20 @@ func newChecker(history *History, report *Report, shared *sharedFacts) *checker 
 		}
 		c.subjects[operation.Subject] = subject
 	}
-	for _, change := range c.operations[KindOtherParty] {
-		c.otherParty.addRuleChange(change)
-	}
+	c.otherParty, c.horizonRaise, c.upgrade = c.collectChanges(KindOtherParty), c.collectChanges(KindHorizonRaise), c.collectChanges(KindUpgrade)
 	c.collectExpiry()
 	c.collectAliasFacts()
 	c.collectRemovals()
 	return c
+}
+
+// collectChanges returns the start of the first operation of kind and the end of the first successful one.
+func (c *checker) collectChanges(kind Kind) subjectFacts {
+	facts := getFacts(nil, 0)
+	for _, change := range c.operations[kind] {
+		facts.addRuleChange(change)
+	}
+	return facts
 }
 
 func (c *checker) getSubject(subjectIndex int) subjectFacts {

@@ -61,7 +61,7 @@ func (l removalList) findRule(readStart, sentAt, loggedBy Instant) Rule {
 type naming struct {
 	id           RecordID
 	subjectIndex int
-	// isCertain is false if the record may have arrived before its spelling was a matching rule.
+	// isCertain is false if the record may have arrived before its spelling was a matching rule, or before a rejected record linked.
 	isCertain bool
 	// isUnderMergedKey is set if it certainly arrived while its spelling was a subject key, which later became an alias.
 	isUnderMergedKey bool
@@ -76,12 +76,17 @@ func (c *checker) listNamings(id RecordID) (namings []naming) {
 	if subjectIndex := batch.Subjects[id.ordinal()]; subjectIndex != noSubject && !context.IsKeyless && !context.IsMention {
 		alias, hasAlias := c.findSpelling(id, subjectIndex)
 		sentAt := c.batches[id.batchIndex()].sentAt
-		namings = append(namings, naming{id, subjectIndex, !hasAlias || alias.completedAt < sentAt, hasAlias && c.wasKeyBy(subjectIndex, sentAt), false})
+		namings = append(namings, naming{id, subjectIndex, (!hasAlias || alias.completedAt < sentAt) && c.hasLinkRow(id), hasAlias && c.wasKeyBy(subjectIndex, sentAt), false})
 	}
 	if context.Session != 0 {
-		namings = append(namings, naming{id, context.Session, true, false, false})
+		namings = append(namings, naming{id, context.Session, c.hasLinkRow(id), false, false})
 	}
 	return namings
+}
+
+// hasLinkRow is false if record id is malformed and may have arrived before cluster version 3.
+func (c *checker) hasLinkRow(id RecordID) bool {
+	return !c.history.SpansUpgrade || !c.history.Batches[id.batchIndex()].getContext(id.ordinal()).IsMalformed || c.upgrade.acceptedAt < c.batches[id.batchIndex()].sentAt
 }
 
 // collectRemovals fills batchFacts.removals. It needs c.subjects and c.aliases.
@@ -95,7 +100,7 @@ func (c *checker) collectRemovals() {
 				continue
 			}
 			if namingsByTrace[context.Trace] = append(namingsByTrace[context.Trace], c.listNamings(id)...); context.IsMention {
-				mentionsByTrace[context.Trace] = append(mentionsByTrace[context.Trace], naming{id: id, subjectIndex: batch.Subjects[ordinal], isCertain: true, isMention: true})
+				mentionsByTrace[context.Trace] = append(mentionsByTrace[context.Trace], naming{id: id, subjectIndex: batch.Subjects[ordinal], isCertain: c.hasLinkRow(id), isMention: true})
 			}
 		}
 	}
@@ -141,7 +146,7 @@ func (c *checker) checkVeto(link naming, namings []naming) (isPossible, isCertai
 			continue
 		}
 		identityBatch := &c.batches[identity.id.batchIndex()]
-		precedes := identityBatch.getAcknowledgedAt() < mentionBatch.sentAt && c.getLoggedBy(mentionBatch)-identityBatch.sentAt <= c.getLinkHorizon()
+		precedes := identityBatch.getAcknowledgedAt() < mentionBatch.sentAt && c.getLoggedBy(mentionBatch)-identityBatch.sentAt <= c.getLinkHorizon(identityBatch.sentAt)
 		// The controllers can have the link of an erased mention whose batch was lost with its log.
 		isTogether := identityBatch == mentionBatch && c.history.Batches[link.id.batchIndex()].DropsLostBefore <= mentionBatch.sentAt
 		isPossible = true
@@ -169,7 +174,7 @@ func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming)
 		return linked, true
 	}
 	firstSentAt := min(batch.sentAt, namingBatch.sentAt)
-	switch horizon := c.getLinkHorizon(); {
+	switch horizon := c.getLinkHorizon(firstSentAt); {
 	case c.history.MayHaveLostLinks(id, firstSentAt):
 	// An erased mention drops nothing else of its batch, which cannot tell whether an earlier one vetoes it.
 	case batch == namingBatch && !link.isMention:
@@ -188,9 +193,14 @@ func (c *checker) computeLinkRemoval(id RecordID, link naming, namings []naming)
 	return linked, true
 }
 
-// getLinkHorizon is at most the retention, which removes link rows with their window.
-func (c *checker) getLinkHorizon() time.Duration {
-	return min(cmp.Or(c.history.LinkHorizon, DefaultLinkHorizon), cmp.Or(c.history.Retention, never))
+// getLinkHorizon returns the horizon of two records, of which the earlier was sent at firstSentAt.
+// It is at most the retention, which removes link rows with their window.
+func (c *checker) getLinkHorizon(firstSentAt Instant) time.Duration {
+	horizon := cmp.Or(c.history.LinkHorizon, DefaultLinkHorizon)
+	if c.horizonRaise.acceptedAt < firstSentAt {
+		horizon = max(horizon, c.history.RaisedLinkHorizon)
+	}
+	return min(horizon, cmp.Or(c.history.Retention, never))
 }
 
 // getLoggedBy returns an instant by which batch is logged, if any operation can return its records.
@@ -238,7 +248,7 @@ func (c *checker) mustStayShared(id RecordID, subjectIndex int, namings []naming
 	subject, batch := c.getSubject(subjectIndex), &c.batches[id.batchIndex()]
 	return batch.getAcknowledgedAt() < subject.requestedAt && isShared(namings, getSubjectKey(subjectIndex), func(other naming) bool {
 		otherBatch := &c.batches[other.id.batchIndex()]
-		precedes := otherBatch.getAcknowledgedAt() < batch.sentAt && batch.answer.End-otherBatch.sentAt <= c.getLinkHorizon()
+		precedes := otherBatch.getAcknowledgedAt() < batch.sentAt && batch.answer.End-otherBatch.sentAt <= c.getLinkHorizon(otherBatch.sentAt)
 		return other.isCertain && (otherBatch == batch || precedes) && !c.history.MayHaveLostLinks(id, otherBatch.sentAt) &&
 			(other.subjectIndex == subjectIndex || c.getSubject(other.subjectIndex).requestedAt >= subject.acceptedAt)
 	})

@@ -101,6 +101,22 @@ func TestMustAndMayRulesOfLinkedRecords(t *testing.T) {
 	markOtherParty := func(second int) func(linkHistory) {
 		return func(h linkHistory) { h.addOperation(second, Operation{Kind: KindOtherParty, Status: 200}) }
 	}
+	raiseHorizon := func(second, status int) func(linkHistory) {
+		return func(h linkHistory) {
+			h.LinkHorizon, h.RaisedLinkHorizon = 10*time.Second, time.Hour
+			h.addOperation(second, Operation{Kind: KindHorizonRaise, Status: status})
+		}
+	}
+	observeUpgrade := func(second int) func(linkHistory) {
+		return func(h linkHistory) {
+			h.SpansUpgrade = true
+			h.addOperation(second, Operation{Kind: KindUpgrade, Status: 200})
+		}
+	}
+	sendMalformedRoot := func(h linkHistory) {
+		h.sendBatch(20, 0, childRecord)
+		h.sendBatch(10, 1, testRecord{erasedRider, Context{Trace: 1, IsMalformed: true}})
+	}
 	sendLateRoot := func(h linkHistory) { h.sendBatch(10, 0, childRecord); h.sendBatch(120, 1, rootRecord) }
 	mentionRecord, otherRoot := testRecord{erasedRider, Context{Trace: 1, IsMention: true}}, newTraceRecord(otherRider, 0)
 	sendOtherRoot := func(second int) func(linkHistory) { return func(h linkHistory) { h.sendBatch(second, 0, otherRoot) } }
@@ -125,6 +141,13 @@ func TestMustAndMayRulesOfLinkedRecords(t *testing.T) {
 		{"unacknowledged naming record", erasedRider, 200, combine(sendPair(childRecord, rootRecord), func(h linkHistory) { findOperation(h.History, 10).Status = 503 }), mayGo},
 		{"beyond the horizon", erasedRider, 200, combine(sendPair(childRecord, rootRecord), func(h linkHistory) { h.LinkHorizon = 10 * time.Second }), mayGo},
 		{"within the horizon", erasedRider, 200, combine(sendPair(childRecord, rootRecord), func(h linkHistory) { h.LinkHorizon = 11 * time.Second }), mustGo},
+		{"within a raised horizon", erasedRider, 200, combine(sendPair(childRecord, rootRecord), raiseHorizon(5, 200)), mustGo},
+		{"named before the raise", erasedRider, 200, combine(sendPair(childRecord, rootRecord), raiseHorizon(15, 200)), mayGo},
+		{"unacknowledged raise", erasedRider, 200, combine(sendPair(childRecord, rootRecord), raiseHorizon(5, 503)), mayGo},
+		{"named in a rejected record", erasedRider, 200, sendMalformedRoot, mustGo},
+		{"rejected after the upgrade", erasedRider, 200, combine(sendMalformedRoot, observeUpgrade(5)), mustGo},
+		{"rejected before the upgrade", erasedRider, 200, combine(sendMalformedRoot, observeUpgrade(15)), mayGo},
+		{"stored before the upgrade", erasedRider, 200, combine(sendPair(childRecord, rootRecord), observeUpgrade(50)), mustGo},
 		{"lost links", erasedRider, 200, combine(sendPair(childRecord, rootRecord), func(h linkHistory) { h.LinksLostBefore = 15 * time.Second }), mayGo},
 		{"lost links of another trace", erasedRider, 200, combine(sendPair(childRecord, rootRecord), func(h linkHistory) {
 			h.LinksLostBefore, h.TracesWithLostLinks = 15*time.Second, map[int]bool{2: true}

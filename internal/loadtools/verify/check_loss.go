@@ -94,7 +94,7 @@ func (l LedgerLoss) split(history *History) (before, after *History) {
 }
 
 func isWrite(kind Kind) bool {
-	return kind == KindIngest || kind == KindErase || kind == KindRuleChange || kind == KindOtherParty
+	return kind == KindIngest || kind == KindErase || kind == KindRuleChange || kind == KindOtherParty || kind == KindHorizonRaise || kind == KindUpgrade
 }
 
 // forgetOutcome returns a write as a request without an answer.

@@ -47,6 +47,9 @@ type History struct {
 	MergedKeyCount int `json:"merged_key_count,omitempty"`
 	// LinkHorizon is Config.LinkHorizon.
 	LinkHorizon time.Duration `json:"link_horizon,omitempty"`
+	// RaisedLinkHorizon and SpansUpgrade are those of Config.
+	RaisedLinkHorizon time.Duration `json:"raised_link_horizon,omitempty"`
+	SpansUpgrade      bool          `json:"spans_upgrade,omitempty"`
 	// LinksLostBefore is the end of the last recovery that has reported lost links. The
 	// batches that were sent before it need not link. A Recorder leaves it 0.
 	LinksLostBefore Instant `json:"links_lost_before,omitempty"`
@@ -190,6 +193,10 @@ const (
 	KindRuleChange Kind = "rule_change"
 	// KindOtherParty marks the key of Context.HasDriver as another party's.
 	KindOtherParty Kind = "other_party"
+	// KindHorizonRaise sets History.RaisedLinkHorizon.
+	KindHorizonRaise Kind = "horizon_raise"
+	// KindUpgrade is the first read of the rules after the scan of the upgrade to cluster version 3.
+	KindUpgrade Kind = "upgrade"
 	// KindRevision is the content of all parts that one ready status listed. It has
 	// the instants of that status request.
 	KindRevision Kind = "export_revision"

@@ -65,6 +65,10 @@ type Config struct {
 	HasSlowExports bool
 	// LinkHorizon is the link_horizon of the cluster (default 12 h).
 	LinkHorizon time.Duration
+	// RaisedLinkHorizon, unless 0, is the link_horizon that Run sets permanently, RaiseDelay after its start.
+	RaisedLinkHorizon, RaiseDelay time.Duration
+	// SpansUpgrade is set if the cluster starts at cluster version 2. Run then watches for the scan of the upgrade.
+	SpansUpgrade bool
 	// Retention, unless 0, is the retention of the cluster. A record must be gone ExpiryDelay
 	// later, in cluster uptime (default a tenth of Retention and a minute).
 	Retention, ExpiryDelay time.Duration
@@ -119,6 +123,9 @@ func NewRecorder(config Config) (*Recorder, error) {
 	if config.HasLateAliases && config.SubjectsPerAlias <= 0 {
 		return nil, fmt.Errorf("late aliases need a positive number of subjects per alias, got %d", config.SubjectsPerAlias)
 	}
+	if horizon := cmp.Or(config.LinkHorizon, DefaultLinkHorizon); config.RaisedLinkHorizon != 0 && config.RaisedLinkHorizon <= horizon {
+		return nil, fmt.Errorf("the raised link horizon is %v, expected more than %v", config.RaisedLinkHorizon, horizon)
+	}
 	config.BatchRate = cmp.Or(config.BatchRate, 20)
 	config.ReadRate = cmp.Or(config.ReadRate, 4)
 	config.ErasureRate = cmp.Or(config.ErasureRate, 0.5)
@@ -137,6 +144,15 @@ func (r *Recorder) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	if r.config.HasOtherParty {
 		group.Go(func() { retryUntil(ctx, func() bool { return r.addOtherParty(ctx) }) })
+	}
+	if r.config.SpansUpgrade {
+		group.Go(func() { retryUntil(ctx, func() bool { return r.observeUpgrade(ctx) }) })
+	}
+	if r.config.RaisedLinkHorizon != 0 {
+		group.Go(func() {
+			sleep(ctx, r.config.RaiseDelay)
+			retryUntil(ctx, func() bool { return r.raiseLinkHorizon(ctx) })
+		})
 	}
 	for _, activity := range []struct {
 		rate        float64
@@ -214,7 +230,7 @@ func (r *Recorder) History() *History {
 	return &History{
 		Version: HistoryVersion, Name: r.config.Name, Epoch: r.epoch,
 		SubjectsPerAlias: r.config.SubjectsPerAlias, HasLateAliases: r.config.HasLateAliases, MergedKeyCount: r.countMergedKeys(), LinkHorizon: r.config.LinkHorizon,
-		Retention: r.config.Retention, ExpiryDelay: r.config.ExpiryDelay,
+		RaisedLinkHorizon: r.config.RaisedLinkHorizon, SpansUpgrade: r.config.SpansUpgrade, Retention: r.config.Retention, ExpiryDelay: r.config.ExpiryDelay,
 		Batches: slices.Clone(r.batches), Operations: slices.Clone(r.operations),
 	}
 }

@@ -81,7 +81,7 @@ type Machine struct {
 	holdCount        int
 	isDecommissioned bool
 	Faults           machineFaults
-	// IsUpgraded makes the next process run the current release despite Scenario.StartsAtBaseline.
+	// IsUpgraded makes the next process run the current release despite simulation.initialVersion.
 	IsUpgraded bool
 	diskRandom *rand.Rand
 	changed    platform.Notifier
@@ -148,8 +148,8 @@ func (m *Machine) startIfDue() bool {
 }
 
 func (m *Machine) getReleaseLocked() version.Release {
-	if m.scenario.StartsAtBaseline && !m.IsUpgraded {
-		return version.Release{Versions: version.Range{Min: version.Baseline, Max: version.Baseline}, Build: "baseline"}
+	if m.initialVersion != 0 && !m.IsUpgraded && !m.isFinalized.Load() {
+		return version.Release{Versions: version.Range{Min: version.Baseline, Max: m.initialVersion}, Build: "earlier"}
 	}
 	return version.GetRelease()
 }

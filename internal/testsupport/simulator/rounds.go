@@ -6,10 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/records/link"
 )
 
 // drawRoundConfig gives seven of eight seeds several rounds and windows.
@@ -24,22 +22,6 @@ func (i Injector) drawRoundConfig() {
 	i.Config.StorageCopies = Pick(i.Random, 2, 2, 2, 3)
 	if i.Random.IntN(4) == 0 {
 		i.Config.LinkHorizon = 15 * time.Second
-	}
-}
-
-// raiseShortHorizon raises the link horizon of half of the random seeds that have a short one, unless ctx ends first. The checks keep the earlier horizon.
-func (i Injector) raiseShortHorizon(ctx context.Context) {
-	if i.scenario.Run != nil || i.Config.LinkHorizon >= link.DefaultHorizon || i.Random.IntN(2) == 0 {
-		return
-	}
-	for delay := DrawDuration(i.Random, 0, FaultDuration); platform.Sleep(ctx, delay) == nil; delay = time.Second {
-		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-		_, err := Pick(i.Random, i.ListMachines()...).NewClient().ChangeSettings(requestCtx, client.SettingsRequest{LinkHorizon: "1h"})
-		if cancel(); err == nil {
-			i.Logf("operation: the link horizon is raised")
-			i.AddToTotal("raises of the link horizon", 1)
-			return
-		}
 	}
 }
 

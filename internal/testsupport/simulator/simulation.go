@@ -28,6 +28,7 @@ import (
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/roles/placement"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
@@ -59,6 +60,12 @@ type simulation struct {
 	Start       time.Time
 	// Scenario is the zero value unless it replaces the random faults.
 	scenario Scenario
+	// faultDuration is FaultDuration, unless selectLifecycle has extended it.
+	faultDuration time.Duration
+	// initialVersion, unless 0, is the highest cluster version that a machine supports until its upgrade.
+	initialVersion version.Version
+	// isFinalized is set after the upgrade of a random seed. Added machines then have the current release.
+	isFinalized atomic.Bool
 
 	Config                            config.Config
 	secret                            security.Secret
@@ -137,7 +144,7 @@ func (s *simulation) Sleep(duration time.Duration) { _ = platform.Sleep(s.Ctx, d
 // RunSeed runs the simulation of seed and returns its counters. It must be called in a synctest bubble.
 func RunSeed(t *testing.T, seed uint64, fixed Scenario, eventLog *os.File) map[string]int {
 	s := &simulation{
-		t: t, Seed: seed, scenario: fixed, Start: time.Now(), secret: security.GenerateSecret(), Network: simnet.New(seed),
+		t: t, Seed: seed, scenario: fixed, faultDuration: FaultDuration, Start: time.Now(), secret: security.GenerateSecret(), Network: simnet.New(seed),
 		auditState: newAuditState(), faultSlots: semaphore.NewWeighted(maxInjectorCount), eventLog: eventLog, totals: map[string]int{},
 		stepState: stepState{stepCounts: map[string]int{}},
 	}
@@ -176,6 +183,10 @@ func (i Injector) startCluster() {
 	if i.scenario.Run == nil {
 		i.NewInjector(102).drawRoundConfig()
 		i.Config.StandbyRate = Pick(i.NewInjector(110).Random, 1, i.Config.StandbyRate)
+		i.selectLifecycle()
+	}
+	if i.scenario.StartsAtBaseline {
+		i.initialVersion = version.Baseline
 	}
 	if i.scenario.Configure != nil {
 		i.scenario.Configure(&i.Config)
@@ -211,7 +222,7 @@ func (i Injector) injectFaults() {
 		i.scenario.Run(i)
 		return
 	}
-	ctx, cancel := context.WithTimeout(i.Ctx, FaultDuration)
+	ctx, cancel := context.WithTimeout(i.Ctx, i.faultDuration)
 	defer cancel()
 	// Half of the seeds use a few kinds of faults, so that those meet each other more often.
 	faults := TransientFaults
@@ -221,6 +232,10 @@ func (i Injector) injectFaults() {
 	var injectors sync.WaitGroup
 	for stream := range uint64(1 + i.Random.IntN(maxInjectorCount)) {
 		injectors.Go(func() { i.NewInjector(stream+1).InjectTransientFaults(ctx, faults) })
+	}
+	// The checks of the other operations need the fixes of the current cluster version.
+	if i.initialVersion != 0 {
+		i.NewInjector(133).upgradeCluster()
 	}
 	i.runOperations(ctx, i.Random.IntN(4))
 	injectors.Wait()
@@ -285,7 +300,7 @@ func (m *Machine) NewClient() *client.Client {
 // RetryUntilSuccess calls attempt on one node after the other. It fails the
 // simulation if that has not succeeded LivenessTimeout after the end of the faults.
 func (s *simulation) RetryUntilSuccess(description string, attempt func(context.Context, *client.Client) error) {
-	deadline := s.Start.Add(max(time.Since(s.Start), FaultDuration) + LivenessTimeout)
+	deadline := s.Start.Add(max(time.Since(s.Start), s.faultDuration) + LivenessTimeout)
 	for attemptIndex := 0; s.Ctx.Err() == nil; attemptIndex++ {
 		machines := s.ListMachines()
 		ctx, cancel := context.WithTimeout(s.Ctx, requestTimeout)

@@ -39,13 +39,18 @@ func (i Injector) runWorkload() {
 	if i.scenario.Run == nil && i.Seed%7 == 0 {
 		subjectsPerAlias = 12
 	}
-	recorder, err := verify.NewRecorder(verify.Config{
+	recorderConfig := verify.Config{
 		Name: recorderName, Seed: i.Seed, URLs: urls, HTTPClient: i.HTTPClient,
 		BatchRate: Pick(i.Random, 0.5, 3, 3, 8), ReadRate: 3, ErasureRate: Pick(i.Random, 0.15, 0.5), ExportRate: 0.1,
 		HasOtherParty: i.Seed%4 != 0 && !i.scenario.HasFixedRules, HasMalformedRecords: i.scenario.Run == nil, HasSlowExports: i.scenario.Run == nil,
 		LinkHorizon: i.Config.LinkHorizon, SubjectsPerAlias: subjectsPerAlias,
 		OnCompleted: func(subject client.Subject) { i.AuditCompletion(inspect.Subject(subject)) },
-	})
+	}
+	if i.scenario.Run == nil {
+		recorderConfig.SpansUpgrade, recorderConfig.Retention = i.initialVersion != 0, i.Config.Retention
+	}
+	i.NewInjector(132).drawHorizonRaise(&recorderConfig)
+	recorder, err := verify.NewRecorder(recorderConfig)
 	if err != nil {
 		i.Failf("create the recorder: %v", err)
 		return
@@ -62,7 +67,6 @@ func (i Injector) runWorkload() {
 	})
 	clients.Go(func() { i.NewInjector(101).readOverStalledLink(clientCtx) })
 	clients.Go(func() { i.NewInjector(103).requestCompactions(clientCtx) })
-	clients.Go(func() { i.NewInjector(132).raiseShortHorizon(clientCtx) })
 	if i.divertsBatches() {
 		clients.Go(func() { i.NewInjector(131).congestCollectors(clientCtx) })
 	}
@@ -70,7 +74,7 @@ func (i Injector) runWorkload() {
 		i.ruleChanges.Go(func() { i.NewInjector(100).changeRules(changeCount) })
 	}
 	// Clients continue through a long operation, but not up to its liveness timeout.
-	timer := time.AfterFunc(cmp.Or(i.scenario.ClientDuration, 2*FaultDuration), stopClients)
+	timer := time.AfterFunc(cmp.Or(i.scenario.ClientDuration, i.faultDuration+FaultDuration), stopClients)
 	i.injectFaults()
 	timer.Stop()
 	stopClients()
@@ -95,6 +99,7 @@ func (i Injector) runWorkload() {
 	}
 	history := recorder.History()
 	defer i.logHistoryOfFailure(history)
+	i.forgetLostRaises(history)
 	i.checkHistory(history, losses)
 	i.waitForLinkEntries()
 	if !i.hasCorruption || i.IsCorruptionExposed {
