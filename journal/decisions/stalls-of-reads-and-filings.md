@@ -5,7 +5,7 @@
 | Counts in a burst of erasures | **Partly fixed** | [None timed out in three runs](../bugs/counts-repeat-the-mask-of-a-burst.md) at 187,000 records/s on three cores, but the slowest took 19 to 26 s. A nearly equal build failed 38 of 175 reads on a starved host. |
 | Reads wait for all open erasures after a restart of the controllers | **Fixed** | [A search for the markers](../bugs/read-barrier-waits-for-earlier-erasures.md) ends the barrier. Shown in the simulation, not on real processes. |
 | Heavy overload fails most reads | **Not reproduced, so not shown to be fixed** | See below. |
-| A filing gets 503 after a rule change, while a shard is down or its search is slow | **Open.** A fix seems possible, and was not built | See below. `damaged-link-pages-of-spills` shows it in 9 of 12 seeds, and passes all 12 without the rule changes of the workload. |
+| A filing gets 503 after a rule change, while a shard is down or its search is slow | **Open.** A fix seems possible, and was not built | See below. `damaged-link-pages-of-spills` showed it in 9 of 12 seeds, and passes all 12 without the rule changes of the workload. It now omits those: a skip on that timeout also hid a stalled filing without a rule change, and ended the run before the damage. |
 | Erasures wait for the scan after a new matcher or alias | No fix | A completion states that no stored byte matches under the new rules. Two stores can differ only in one unread page, and need opposite states. No index has what the old matcher did not extract: [backfill.md](backfill.md#options). |
 | Counts and subject lookups time out during that scan | No fix for stored data | An unread page can hold a match of the lookup, or of an earlier erasure that the count must mask. The test of a page is within three times [its roofline](backfill.md#roofline), and reads share it. Only a filter of all words, written at ingest, could spare later scans; that is a cost, and it was not built. |
 | A complete read fails while every storage copy is down | No fix | The running nodes have the same bytes whether or not storage holds a match: [the proof](../bugs/reads-during-a-storage-stall.md). `count-during-a-storage-outage` therefore requires the 503. |

@@ -16,9 +16,6 @@ var intermittentIssues = []struct {
 	scenarioNames  []string
 	failurePattern *regexp.Regexp
 }{{
-	name: "after a rule change a filing needs every earlier shard", scenarioNames: []string{"damaged-link-pages-of-spills"},
-	failurePattern: regexp.MustCompile(`FAILURE: liveness: timeout of filing an erasure of a rule change.*`),
-}, {
 	name: "the resend of a kept batch can lack a record", scenarioNames: []string{"lost-commit-with-failed-source"},
 	failurePattern: regexp.MustCompile(`FAILURE: recovery in the history, .* no read returns record .*, which a surviving disk has held`),
 }, {

@@ -129,6 +129,8 @@ func init() {
 	} {
 		scenarios[name] = simulator.Scenario{
 			Configure: configureOnePartition, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: func(i simulator.Injector) { i.Sleep(time.Second) }, Finish: finish,
+			// This one files its erasure while storage is down.
+			HasFixedRules: name == "damaged-link-pages-of-spills",
 		}
 	}
 }
