@@ -81,9 +81,11 @@ type testNode struct {
 	api           *client.Client
 	closers       []func()
 
-	mutex    sync.Mutex
-	adjust   func(*cluster.Acknowledgement)
-	backfill cluster.BackfillProgress
+	mutex  sync.Mutex
+	adjust func(*cluster.Acknowledgement)
+
+	isDiskCritical atomic.Bool
+	backfill       cluster.BackfillProgress
 }
 
 type testCluster struct {
@@ -245,7 +247,7 @@ func (n *testNode) holdBack(kind cluster.ConsumerKind, limit watermark.Stamp) {
 func (n *testNode) collectReport() cluster.Report {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	report := cluster.Report{Serving: true, Backfill: n.backfill}
+	report := cluster.Report{Serving: true, Backfill: n.backfill, IsDiskCritical: n.isDiskCritical.Load()}
 	for _, consumer := range n.agent.Map().ListConsumers() {
 		if consumer.Node == n.agent.LocalID() {
 			acknowledgement := cluster.Acknowledgement{Kind: consumer.Kind, Epoch: consumer.Epoch, Watermark: n.tombstones.View().Stamp()}

@@ -44,7 +44,7 @@ func (f *fakeFinder) setOwnerSearch(search fakeOwnerSearch) {
 }
 
 func makeInvalidation() []tombstone.Link {
-	return []tombstone.Link{{Erasure: 1, Trace: makeTrace(1), IsShared: true}}
+	return []tombstone.Link{{Erasure: 1, Trace: makeTrace(1), IsShared: true, InvalidatesOwner: true}}
 }
 
 func TestFilingIsRefusedWhileItsOwnerSearchFails(t *testing.T) {

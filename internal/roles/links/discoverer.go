@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/phasetrace"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -289,37 +290,78 @@ func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) erro
 
 // expireLinksIfDue waits until every consumer has acknowledged the head of the due time. A consumer that has
 // applied an invalidation may lack the erasure that follows it, and still needs the invalidation for that.
-func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledger.State) error {
+func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledger.State) (err error) {
 	if !d.Controller.Map().GetSettings().IsFinal {
 		return nil
 	}
 	if d.dueExpiry == nil {
-		uptime, horizon := d.config.Clock.GetUptime(), d.config.Horizon.Get()
-		oldest, err := ledger.FindLinkBatch(d.Group, 0)
-		if oldest == nil || !oldest.CanExpire(state, uptime-horizon/expiryCountPerHorizon, horizon) {
+		if d.dueExpiry, err = d.findDueExpiry(state); d.dueExpiry == nil {
 			return err
 		}
-		// A sweep has passed the records that the scan of the upgrade has yet to move into their traces.
-		if isResolving, err := ledger.IsResolvingTraces(d.Group, state); isResolving || err != nil {
-			return err
-		}
-		openThrough, err := d.findOpenThrough(state)
-		if openThrough == oldest.Through || err != nil {
-			return err
-		}
-		d.dueExpiry = &linkExpiry{uptime: uptime, head: d.Ledger.Head(), openThrough: openThrough}
-	}
-	if state.GetAcknowledged().Sequence < d.dueExpiry.head {
-		return nil
 	}
 	due := d.dueExpiry
-	d.dueExpiry = nil
+	if state.GetAcknowledged().Sequence >= due.head {
+		d.dueExpiry = nil
+	} else if due, err = d.findExpiryForSpace(state); due == nil {
+		return err
+	}
 	if err := d.Sequencer.PrepareSequences(ctx); err != nil {
 		return err
 	}
 	return ledger.Propose(ctx, d.Ledger.Commands.ExpireLinks, &ledger.UptimeRequest{
 		Uptime: due.uptime, Horizon: d.config.Horizon.Get(), EvidenceCutoff: d.config.computeEvidenceCutoff(), OpenThrough: due.openThrough,
 	})
+}
+
+// findDueExpiry returns nil unless the oldest link entries are due to expire.
+func (d *discoverer) findDueExpiry(state ledger.State) (*linkExpiry, error) {
+	uptime, horizon := d.config.Clock.GetUptime(), d.config.Horizon.Get()
+	oldest, err := ledger.FindLinkBatch(d.Group, 0)
+	if oldest == nil || !oldest.CanExpire(state, uptime-horizon/expiryCountPerHorizon, horizon) {
+		return nil, err
+	}
+	// A sweep has passed the records that the scan of the upgrade has yet to move into their traces.
+	if isResolving, err := ledger.IsResolvingTraces(d.Group, state); isResolving || err != nil {
+		return nil, err
+	}
+	openThrough, err := d.findOpenThrough(state)
+	if openThrough == oldest.Through || err != nil {
+		return nil, err
+	}
+	return &linkExpiry{uptime: uptime, head: d.Ledger.Head(), openThrough: openThrough}, nil
+}
+
+// findExpiryForSpace returns nil, or the expiry of the due link entries before the first invalidation, which needs no acknowledgement
+// of the head. Deferred sweeps hold that back until the discovery, which may need the space of those entries on a critical disk.
+func (d *discoverer) findExpiryForSpace(state ledger.State) (*linkExpiry, error) {
+	if d.Controller.FindNodeWithCriticalDisk(cluster.AllRoles...) == 0 {
+		return nil, nil
+	}
+	due, err := d.findDueExpiry(state)
+	if due == nil {
+		return nil, err
+	}
+	for after := logpos.Sequence(0); ; {
+		batch, err := ledger.FindLinkBatch(d.Group, after)
+		if err != nil {
+			return nil, err
+		} else if batch == nil {
+			return due, nil
+		}
+		isKept := batch.Through == due.openThrough || !batch.CanExpire(state, due.uptime, d.config.Horizon.Get())
+		if !isKept {
+			if isKept, err = batch.HasInvalidation(d.Group); err != nil {
+				return nil, err
+			}
+		}
+		if isKept && after == 0 {
+			return nil, nil
+		} else if isKept {
+			due.openThrough = batch.Through
+			return due, nil
+		}
+		after = batch.Through
+	}
 }
 
 // findOpenThrough returns ledger.UptimeRequest.OpenThrough. An erasure that waits for a backfill is open although its link entries are acknowledged.

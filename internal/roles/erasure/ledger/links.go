@@ -82,7 +82,7 @@ type UptimeRequest struct {
 	// A command that expires links has the current link horizon, and the result of links.Config.computeEvidenceCutoff.
 	Horizon        time.Duration `json:"horizon,omitempty"`
 	EvidenceCutoff time.Duration `json:"evidence_cutoff,omitempty"`
-	// OpenThrough, unless 0, is the Through of the result of FindOpenLinkBatch, which does not expire.
+	// OpenThrough, unless 0, is the Through of a batch that does not expire, at most that of the result of FindOpenLinkBatch.
 	OpenThrough logpos.Sequence `json:"open_through,omitzero" gate:"erasure.link_renewal"`
 }
 
@@ -103,6 +103,12 @@ func appendStoredLinks(dst []tombstone.Link, reader control.Reader, through logp
 		return dst, err
 	}
 	return tombstone.LinkPart{Through: through, Encoded: encoded}.AppendLinks(dst)
+}
+
+// HasInvalidation reports whether a link tombstone of b has InvalidatesOwner.
+func (b *LinkBatch) HasInvalidation(reader control.Reader) (bool, error) {
+	links, err := appendStoredLinks(nil, reader, b.Through)
+	return slices.ContainsFunc(links, func(stored tombstone.Link) bool { return stored.InvalidatesOwner }), err
 }
 
 // ScanLinkBatches visits the batches that end above the sequence after, in order, until visit returns false.
