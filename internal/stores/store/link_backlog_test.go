@@ -74,3 +74,22 @@ func TestBackfillWaitsForSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestTransferKeepsTheLimitOfDerivedLinks(t *testing.T) {
+	var violation error
+	var limitBytes atomic.Int64
+	limitBytes.Store(-1)
+	config := Config{Links: &recordingLinkLedger{isUnavailable: true}, GetLinkBacklogLimit: limitBytes.Load}
+	runWithStore(t, config, Options{Spill: true}, func(t *testing.T, f *fixture) {
+		spans, _ := f.ledger.listTraceRows(1)
+		require.NoError(t, buildRows(f.Store, spans, 1, watermark.Stamp{}))
+		f.ledger.erase(f.ledger.digestSubject("user.id", "rider-1"))
+		time.Sleep(time.Minute)
+		snapshot := f.Snapshot()
+		defer snapshot.Release()
+		require.NoError(t, f.sendEntry(t.Context(), io.Discard, snapshot.entries[0], snapshot.entries[0].offsets, f.ledger.set.View().Stamp()))
+		limitBytes.Store(0)
+		violation = f.set.manager.linkBacklog.CheckSpace()
+	})
+	require.ExpectFailure(t, "builds and transfers of a spill derive links beyond the limit", violation)
+}
