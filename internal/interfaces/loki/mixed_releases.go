@@ -208,10 +208,13 @@ func newJSONPathProbe(line expression.Key, path string) expression.Filter {
 	if strings.HasPrefix(path, "[") && !strings.HasPrefix(path, `["`) {
 		opening = `^\[`
 	}
-	isAbsent := newTextFilter(expression.NewComputedKey(expression.FunctionJSONPath, path, line), expression.Equal, "")
+	value := expression.NewComputedKey(expression.FunctionJSONPath, path, line)
+	isAbsent := newTextFilter(value, expression.Equal, "")
 	return expression.Filter{Alternatives: [][]expression.Filter{
 		{matchLine(`^\s|` + invalidCharacter)},
-		{matchLine(`^(?:"|\{.*[\]}]).*":`), isAbsent, newMalformedFilter(line)},
+		// 0.4.0 keeps the white space before an object or an array in the value.
+		{matchLine(`[:,\[]\s+[{\[]`), newTextFilter(value, expression.Regex, `^\s*[{\[]`)},
+		{matchLine(`(?s)^(?:"|\{.*[\]}]).*"\s*:`), isAbsent, newMalformedFilter(line)},
 		{matchLine(opening), isAbsent, newMalformedFilter(line)},
 		{matchLine(opening), isAbsent, matchLine(defect)},
 	}}

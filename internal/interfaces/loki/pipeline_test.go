@@ -75,6 +75,9 @@ var pipelineCases = []pipelineCase{
 	{`{} | regexp "n=(?P<n>\\d)?" | n > 1`, `n=;m=`, `n= {__error__=LabelFilterErr}`, true},
 	{`{} | pattern "n=<n>," | label_format m="x" | label_format m=n | m=""`, `n=,;n=2,;m=`, `n=, {}`, false},
 	// Lines that release 0.4.0 reads differently.
+	{`{} | json a="[0]" | __error__=""`, "{\"b\":1},\n\"a\" :1}", ``, true},
+	{`{} | json a | a="[1]"`, `{"a": [1]}`, `{"a": [1]} {a=[1]}`, true},
+	{`{} | json a | a="[1]"`, `{"a":[1]};{"a": "x", "b": [1]}`, `{"a":[1]} {a=[1]}`, false},
 	{`{} | json | __error__=""`, `{"a":"x",}`, `{"a":"x",} {a=x}`, true},
 	{`{} | json | __error__=""`, `{"a":"x"};{"a":"x;text`, `{"a":"x"} {a=x}`, false},
 	{`{} | json c | c=""`, `{"a":{"b":1}}, tail`, `{"a":{"b":1}}, tail {}`, true},

@@ -26,14 +26,16 @@ func AppendFieldName(prefix []byte, key string) []byte {
 // of the path, and is valid during the call. It reports false if line is no object or is malformed,
 // apart from the defects that cutJSONValue accepts and a comma after the last member.
 func ForEachJSONField(line string, visit func(name []byte, value string) bool) bool {
-	_, isValid := visitJSONObject(trimJSONSpace(line), make([]byte, 0, 64), 1, visit)
+	name := make([]byte, 0, 64)
+	_, isValid := visitJSONObject(trimJSONSpace(line), &name, 1, visit)
 	return isValid
 }
 
 // visitJSONObject implements ForEachJSONField for an object at depth. isDone is set if visit has returned false.
-func visitJSONObject(text string, prefix []byte, depth int, visit func(name []byte, value string) bool) (isDone, isValid bool) {
+// name starts as the name of the object. All members share its buffer, or each could copy a long prefix to grow it.
+func visitJSONObject(text string, name *[]byte, depth int, visit func(name []byte, value string) bool) (isDone, isValid bool) {
 	rest, hasNext := strings.CutPrefix(text, "{")
-	for hasNext {
+	for prefixLength := len(*name); hasNext; {
 		if rest = trimJSONSpace(rest); strings.HasPrefix(rest, "}") {
 			return false, true
 		}
@@ -45,15 +47,16 @@ func visitJSONObject(text string, prefix []byte, depth int, visit func(name []by
 		if rest, hasNext = strings.CutPrefix(rest, ":"); !isKey || !hasNext {
 			break
 		}
+		*name = AppendFieldName((*name)[:prefixLength], key)
 		switch value, rest = cutJSONValue(rest); {
 		case value == "":
 			return false, false
 		case value[0] == '{' && depth < maxLineDepth:
-			if isDone, isValid = visitJSONObject(value, AppendFieldName(prefix, key), depth+1, visit); isDone || !isValid {
+			if isDone, isValid = visitJSONObject(value, name, depth+1, visit); isDone || !isValid {
 				return isDone, isValid
 			}
 		case value[0] == '{' || value[0] == '[' || value == "null":
-		case !visit(AppendFieldName(prefix, key), formatJSONValue(value)):
+		case !visit(*name, formatJSONValue(value)):
 			return true, true
 		}
 		if rest, hasNext = strings.CutPrefix(rest, ","); !hasNext {

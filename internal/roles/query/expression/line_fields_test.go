@@ -1,9 +1,14 @@
 package expression
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 // lineFields has the fields of each line as JSON, or "error" after them, and then as logfmt.
@@ -42,11 +47,58 @@ func FuzzLineFields(f *testing.F) {
 	for line := range lineFields {
 		f.Add(line)
 	}
+	f.Add(`{"a":"\ud83d\ude00","\ud83d\ude00":{"b\\":"}"},"\ud83d":1}`)
 	f.Fuzz(func(t *testing.T, line string) {
-		// As in Loki, a key with a lone surrogate is an error.
-		var object map[string]any
-		if formatted := formatLineFields(line); json.Unmarshal([]byte(line), &object) == nil && object != nil && strings.HasSuffix(formatted[0], "error") && !strings.Contains(strings.ToLower(line), `\ud`) {
-			t.Fatalf("the JSON object %q is reported as malformed", line)
+		actual, decoder := formatLineFields(line)[0], json.NewDecoder(strings.NewReader(line))
+		// As in Loki, a lone surrogate empties a value and is an error in a key.
+		if start, _ := decoder.Token(); start != json.Delim('{') || !json.Valid([]byte(line)) || hasLoneSurrogate(line) {
+			return
+		}
+		if !utf8.ValidString(line) {
+			if strings.HasSuffix(actual, "error") {
+				t.Fatalf("the JSON object %q is reported as malformed", line)
+			}
+		} else if expected := decodeFields(decoder, "", 1); actual != expected {
+			t.Fatalf("the fields of %q are %q, expected those of encoding/json, %q", line, actual, expected)
 		}
 	})
+}
+
+var jsonEscape = regexp.MustCompile(`\\u(?i:d[89ab])..\\u(?i:d[c-f])..|(\\u(?i:d[89a-f]))|\\.`)
+
+func hasLoneSurrogate(line string) bool {
+	return slices.ContainsFunc(jsonEscape.FindAllStringSubmatch(line, -1), func(match []string) bool { return match[1] != "" })
+}
+
+// decodeFields is formatLineFields for the valid object whose opening brace decoder has just read.
+func decodeFields(decoder *json.Decoder, prefix string, depth int) (formatted string) {
+	for decoder.More() {
+		key, _ := decoder.Token()
+		name := string(AppendFieldName([]byte(prefix), key.(string)))
+		var raw json.RawMessage
+		_ = decoder.Decode(&raw)
+		nested := json.NewDecoder(bytes.NewReader(raw))
+		nested.UseNumber()
+		switch value, _ := nested.Token(); value {
+		case nil, json.Delim('['):
+		case json.Delim('{'):
+			if depth < maxLineDepth {
+				formatted += decodeFields(nested, name, depth+1)
+			}
+		default:
+			formatted += name + "=" + strings.ReplaceAll(fmt.Sprint(value), "\uFFFD", " ") + "|"
+		}
+	}
+	return formatted
+}
+
+// One of these key lengths fills the buffer of the name, which each member then copied.
+func TestMembersShareTheBufferOfALongKey(t *testing.T) {
+	const memberCount = 200
+	for keyLength := 50; keyLength < 140; keyLength++ {
+		line := `{"` + strings.Repeat("k", keyLength) + `":{` + strings.Repeat(`"a":1,"b":{"c":1},`, memberCount) + `"d":1}}`
+		if count := testing.AllocsPerRun(1, func() { ForEachJSONField(line, func([]byte, string) bool { return true }) }); count > 10 {
+			t.Fatalf("a key of %d bytes causes %g allocations, expected at most 10", keyLength, count)
+		}
+	}
 }

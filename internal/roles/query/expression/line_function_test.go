@@ -1,9 +1,9 @@
 package expression
 
 import (
+	"slices"
 	"strings"
 	"testing"
-	"unicode/utf8"
 )
 
 func FuzzLineFunction(f *testing.F) {
@@ -17,7 +17,12 @@ func FuzzLineFunction(f *testing.F) {
 		for _, function := range []Function{FunctionPattern, FunctionRegexp, FunctionJSONPath, FunctionJSONPathError, FunctionContainsIP, FunctionDecolorize} {
 			compiled, err := CompileLineFunction(function, text)
 			result := compiled.Compute(line, "a")
-			if isCapture := function == FunctionPattern || function == FunctionRegexp; err != nil && result != "" || isCapture && !strings.Contains(blankInvalidCharacters(line), result) && utf8.ValidString(text) {
+			capture := ""
+			isCapture := err == nil && (function == FunctionPattern || function == FunctionRegexp)
+			if index := slices.Index(compiled.Captures, "a"); isCapture && index >= 0 {
+				capture = compiled.ListCaptures(line)[index]
+			}
+			if err != nil && result != "" || isCapture && (!strings.Contains(line, capture) || result != blankInvalidCharacters(capture)) {
 				t.Fatalf("%s %q of %q = %q, %v, expected a part of the line, and nothing after an error", function, text, line, result, err)
 			}
 		}
