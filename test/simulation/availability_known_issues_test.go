@@ -59,13 +59,16 @@ func sendBesidePartitionWithoutQuorum(i simulator.Injector) {
 	countRunning := func(partition client.Partition) int {
 		return len(slices.DeleteFunc(slices.Clone(partition.Log), func(replica client.Replica) bool { return isDown(i.FindMachine(replica.Node)) }))
 	}
-	// The placement decides which two nodes leave another partition with exactly two logs.
-	for index := range 3 * len(partitions) {
-		log := partitions[index/3].Log
-		down = []*simulator.Machine{i.FindMachine(log[index%3].Node), i.FindMachine(log[(index+1)%3].Node)}
-		if slices.ContainsFunc(partitions, func(partition client.Partition) bool { return countRunning(partition) == 2 }) {
-			break
-		}
+	findPartition := func(runningCount int) int {
+		return slices.IndexFunc(partitions, func(partition client.Partition) bool { return countRunning(partition) == runningCount })
+	}
+	down = []*simulator.Machine{i.FindMachine(partitions[0].Log[0].Node), i.FindMachine(partitions[0].Log[1].Node)}
+	// If the logs are on two disjoint groups of three collectors, only a third node leaves a partition with exactly two.
+	if intact := findPartition(3); findPartition(2) < 0 && intact >= 0 {
+		down = append(down, i.FindMachine(partitions[intact].Log[0].Node))
+	}
+	if findPartition(2) < 0 {
+		i.Failf("no partition of %+v has exactly 2 running logs", partitions)
 	}
 	running := slices.DeleteFunc(collectors, isDown)
 	defer simulator.CutPower(down)()
@@ -113,18 +116,18 @@ func eraseBehindLongDiscovery(i simulator.Injector) {
 }
 
 func init() {
-	knownIssues["erasure-behind-a-long-discovery"] = knownIssue{name: "later erasures wait for one with millions of traces"}
+	knownIssues["erasure-behind-a-long-discovery"] = "later erasures wait for one with millions of traces"
 	scenarios["erasure-behind-a-long-discovery"] = simulator.Scenario{
 		Configure: configureOnePartition, ClientDuration: 10 * time.Second, HasFixedRules: true, Run: eraseBehindLongDiscovery,
 	}
 
-	knownIssues["batch-beside-a-frozen-leader"] = knownIssue{name: "the batches of a partition wait for its frozen leader"}
+	knownIssues["batch-beside-a-frozen-leader"] = "the batches of a partition wait for its frozen leader"
 	addPartialFaultScenario("batch-beside-a-frozen-leader", sendBesideFrozenLeader)
 
-	knownIssues["health-of-slow-links"] = knownIssue{name: "the health omits a link that is slow but alive"}
+	knownIssues["health-of-slow-links"] = "the health omits a link that is slow but alive"
 	addPartialFaultScenario("health-of-slow-links", describeSlowLinks)
 
-	knownIssues["batches-beside-a-partition-without-quorum"] = knownIssue{name: "after a power loss, partitions with a quorum wait for one without", isIntermittent: true}
+	knownIssues["batches-beside-a-partition-without-quorum"] = "after a power loss, partitions with a quorum wait for one without"
 	scenarios["batches-beside-a-partition-without-quorum"] = simulator.Scenario{
 		Configure:      func(c *config.Config) { configureOnePartition(c); c.Partitions = 6 },
 		ClientDuration: 10 * time.Second, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: sendBesidePartitionWithoutQuorum,

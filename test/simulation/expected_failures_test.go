@@ -12,14 +12,8 @@ import (
 
 const violationPrefix = "violation of a known issue: "
 
-type knownIssue struct {
-	name string
-	// isIntermittent is set if some runs do not show it.
-	isIntermittent bool
-}
-
 // knownIssues has the open bug that a scenario shows, by the name of that scenario.
-var knownIssues = map[string]knownIssue{}
+var knownIssues = map[string]string{}
 
 // reportViolation records that the known issue of the scenario has shown. The run continues with all other checks.
 func reportViolation(i simulator.Injector, format string, arguments ...any) {
@@ -35,10 +29,8 @@ func expectReportedViolation(t *testing.T, scenarioName string, totals map[strin
 			violation = errors.Join(violation, errors.New(message))
 		}
 	}
-	if issue, isKnown := knownIssues[scenarioName]; issue.isIntermittent {
-		require.ExpectIntermittentFailure(t, issue.name, violation)
-	} else if isKnown {
-		require.ExpectFailure(t, issue.name, violation)
+	if issue, isKnown := knownIssues[scenarioName]; isKnown {
+		require.ExpectFailure(t, issue, violation)
 	}
 	require.NoError(t, violation)
 }

@@ -206,7 +206,7 @@ func init() {
 		})
 	}
 	addScenario("retry-beside-an-erased-rider", 0, config.Default().LinkHorizon, retryBesideErasedRider)
-	knownIssues["retry-of-a-partly-lost-old-trace"] = knownIssue{name: "the retry of an old lost batch omits its records with a trace"}
+	knownIssues["retry-of-a-partly-lost-old-trace"] = "the retry of an old lost batch omits its records with a trace"
 	addScenario("retry-of-a-partly-lost-old-trace", time.Second, 15*time.Second, func(i simulator.Injector) {
 		batch := retryPartlyLostBatch(i, datadir.Shards, time.Minute)
 		requireCountOrReportedLoss(i, batch, newLargeBatchCount(), largeBatchRowCount-1)
