@@ -17,6 +17,8 @@
 
 **Tests.** `TestSubstituteTakesAStuckBuildWhoseOtherNodeIsOmitted` failed for all 6 pairs of nodes before. `TestOnlyTaskIsDuplicatedOnceItIsStuck` covers the small round, and `TestLongBuildsGetNoSubstituteIfAllAreLong` a cluster that is only busy.
 
+**On real processes.** An independent tester (a model) delayed the creation and the fsyncs of shard files on two or three of five storage nodes with `strace`, so that builds took 16 s and more, and killed some of those nodes. Two builds were duplicated, and substitutes were requested six times. `tombline-load verify` and its audits of all disks found no violation in 22,344 records and 125 erasures.
+
 **Cost.** One more copy of each shard that gets a substitute, and one more build.
 
 **What is left.** A round still waits if none of several builds of a kind finishes, or if no other node can get the slices. A split, and the scan of a source that was late in the previous round, rely on the watchdog alone.

@@ -20,7 +20,7 @@
 | The last copy in a failed round; expiry on a volume that another writer fills; an uncommitted batch on a full disk | Fixed since, and their tests assert the promise. The narrower limits that [the manual](../../docs/guarantees.md) still states for the first two were not examined. |
 | [A count without storage](../bugs/reads-during-a-storage-stall.md), [a revoked token on an isolated node](../bugs/late-revocations.md), [reads](../bugs/storage-of-a-lost-history.md) and [a retry](../bugs/retry-before-a-resend.md) after an unwitnessed restore, [a digest after a key merge](../bugs/digest-after-a-key-merge.md), [separately merged copies](../bugs/separately-merged-copies.md), [the loss of every copy](../bugs/retry-after-the-loss-of-all-logs.md) | Kept. Each entry shows that the running nodes lack the evidence. |
 
-Six known issues got their first test. That of the partition without a quorum did not show its bug in 1 of 24 runs, for an unknown reason, and is marked as intermittent. That of millions of traces holds one step instead of sending them; without the hold, the later erasure completes.
+Six known issues got their first test. That of the partition without a quorum did not show its bug in 1 of 24 runs, [because of the placement](#review-of-07aee53c). That of millions of traces holds one step instead of sending them; without the hold, the later erasure completes.
 
 | Known issue without a test | Why |
 |---|---|
@@ -37,3 +37,13 @@ By reading, by a model that did not write it.
 | A malformed record excuses no omission | Exact. The filter counts such a record only as malformed, even if it matches an erasure, and a restoration looks only at the erased count. |
 | A 409 needs another payload | Exact. |
 | The age is that of the batch, not of the history | Exact for the age. It is stricter than [the manual](../../docs/operations/recovery.md#retries-of-lost-batches) for a young batch with drops after a link tombstone has expired. No run reaches that: at a horizon of 15 s nearly every retry is old, and at 12 hours nothing expires. A scenario with a horizon between them would need the exemption, as would a random seed that loses a retry with omissions again. |
+
+## Review of 07aee53c
+
+By an independent tester (a model), with 20 runs of each new scenario on a busy machine.
+
+| Check | Verdict |
+|---|---|
+| `slow-flushes-of-overlapping-rounds` | **Weaker, and repaired.** It passed with a build whose rounds never omit the rows that no flush follows: a round can get the batch without that. It now also continues its holds, up to 10, until one has caused `flush_limited`, and fails with that build. The first hold caused it in 20 of 20 runs. `slow-flushes` still requires the event of each hold. |
+| `batches-beside-a-partition-without-quorum` | **Repaired, and no longer intermittent.** In some runs the logs were on two disjoint groups of three collectors, where no two nodes leave one partition with one log and another with two. A third node now stays down there. The bug showed in 6 of 6 such runs, and in all others. |
+| `lost-tasks-of-overlapping-rounds`, the count of the SDK records, the two converted limits | As strict, by reading. |

@@ -31,9 +31,15 @@ func requireCommits(i simulator.Injector, fault string, inject func() (end func(
 }
 
 // holdFlushesAtRandomTimes requires that rounds take a batch which a flush has followed, but which only becomes due during a hold.
+// A round may get that batch without omitting later rows, so the holds continue until one has caused the event flush_limited.
 func holdFlushesAtRandomTimes(i simulator.Injector) {
+	const minHoldCount, maxHoldCount = 3, 10
 	defer startSteadySender(i)()
-	for index := range uint64(3) {
+	hasLimitedRound := false
+	for index := uint64(0); index < minHoldCount || !hasLimitedRound; index++ {
+		if index == maxHoldCount {
+			i.Failf("none of %d holds of a flush has caused the event flush_limited", maxHoldCount)
+		}
 		i.Sleep(simulator.DrawDuration(i.Random, 2*i.Config.RegroupInterval, 3*i.Config.RegroupInterval))
 		batch := deliverLogsWithID(i, "", []record.Row{{Signal: record.Logs, Time: 1 + index}})
 		var partition int
@@ -43,12 +49,17 @@ func holdFlushesAtRandomTimes(i simulator.Injector) {
 		}
 		i.Sleep(i.Config.RegroupDelay * 3 / 4)
 		release, heldAt := i.HoldStep("partition.flush"), time.Now()
+		limitedCount := i.CountRoundEvents()["flush_limited"]
 		i.WaitForCluster("the round of position "+batch.Position, func(description *client.Cluster) bool {
 			if time.Since(heldAt) > commitTimeout {
 				i.Failf("liveness: no round has taken position %s within %v of the hold of a flush", batch.Position, commitTimeout)
 			}
 			return description.Partitions[partition].RegroupedThrough >= offset
 		})
+		if !hasLimitedRound {
+			i.Sleep(2 * i.Config.RegroupInterval)
+			hasLimitedRound = i.CountRoundEvents()["flush_limited"] > limitedCount
+		}
 		release()
 	}
 }
