@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -241,7 +242,163 @@ func loseShardsBesideStoppedLog(i simulator.Injector, isPartial bool) {
 	requireCount(i, newEventCount(eventName), rowCount)
 }
 
+// loseShardsOfErasedTrace destroys every shard while the log of a stopped follower has a trace with two people and
+// an unnamed record. One of them was erased before the loss. Only the record of the other must return.
+func loseShardsOfErasedTrace(i simulator.Injector) {
+	i.Sleep(20 * time.Second)
+	i.WaitUntilRepaired()
+	leader, follower := findLogMachines(i)
+	newBatchSeries(i).sendNewBatches(1)
+	i.Sleep(15 * time.Second)
+	const eventName = "erased-trace"
+	newRow := func(text string) record.Row {
+		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), text)
+		return record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, 3}, Time: 1, Name: []byte(eventName), Body: body}
+	}
+	erased, other := getResentSubject(0), getResentSubject(1)
+	deliverLogsTo(i, leader, eventName, []record.Row{newRow(erased.Key + "=" + erased.Value), newRow(other.Key + "=" + other.Value), newRow("child")})
+	i.Sleep(300 * time.Millisecond)
+	startHolder := follower.HoldDown(simulator.StopKill)
+	i.Sleep(20 * time.Second)
+	simulator.RuleChange{Injector: i}.FileErasure(erased)
+	i.RecordErasureRequest(erased.Value)
+	i.Sleep(20 * time.Second)
+	requireCount(i, newEventCount(eventName), 1)
+	description := i.WaitForCluster("the nodes", func(*client.Cluster) bool { return true })
+	lost := slices.DeleteFunc(i.ListMachinesWithRole(cluster.RoleStorage), func(m *simulator.Machine) bool { return !hasText(i, m, datadir.Shards, eventName) })
+	restorePower, removedDisks := i.RemoveDisks(lost)
+	restorePower()
+	i.Sleep(10 * time.Second)
+	startHolder()
+	i.Sleep(40 * time.Second)
+	i.AttestDisks(description, lost, removedDisks)
+	i.RecoverPartitions(len(lost))
+	i.Sleep(10 * time.Second)
+	requireCount(i, newEventCount(eventName), 1)
+}
+
+const delayedEventName = "delayed-batch"
+
+// delayReturnOfLog destroys the disks of one shard of each of lostKinds while the log of a stopped follower has rows, each with its own subject and trace.
+// The first subject is erased, so the batch has a drop. The follower cannot read the other shards until reconnect.
+func delayReturnOfLog(i simulator.Injector, lostKinds ...layout.ShardKind) (leader, follower *simulator.Machine, rows []record.Row, reconnect func()) {
+	for range 4 {
+		i.AddMachine([]cluster.Role{cluster.RoleStorage, cluster.RoleQuery})
+	}
+	i.Sleep(20 * time.Second)
+	i.WaitUntilRepaired()
+	leader, follower = findLogMachines(i)
+	waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(getResentSubject(0)))
+	newBatchSeries(i).sendNewBatches(1)
+	i.Sleep(15 * time.Second)
+	for number := range 256 {
+		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), verify.SubjectKey+"="+getResentSubject(number).Value)
+		rows = append(rows, record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, byte(number)}, Time: 1, Name: []byte(delayedEventName), Body: body})
+	}
+	deliverLogsTo(i, leader, delayedEventName, rows)
+	i.Sleep(300 * time.Millisecond)
+	startHolder := follower.HoldDown(simulator.StopKill)
+	i.Sleep(40 * time.Second)
+	description, windows := i.WaitForCluster("the nodes", func(*client.Cluster) bool { return true }), readNewestLayout(i).Windows
+	var holders []cluster.NodeID
+	for _, kind := range lostKinds {
+		holders = append(holders, windows[len(windows)-1].Shards[kind][0].Holders...)
+	}
+	lost := slices.DeleteFunc(i.ListMachinesWithRole(cluster.RoleStorage), func(m *simulator.Machine) bool {
+		return !slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return id.String() == simulator.FindNodeID(description, m.Name) })
+	})
+	restorePower, removedDisks := i.RemoveDisks(lost)
+	restorePower()
+	i.Sleep(10 * time.Second)
+	startHolder()
+	i.Sleep(40 * time.Second)
+	var reconnects []func()
+	for _, storage := range i.ListMachinesWithRole(cluster.RoleStorage) {
+		reconnects = append(reconnects, i.BlockLink(follower.Name, storage.Name))
+	}
+	i.AttestDisks(description, lost, removedDisks)
+	i.RecoverPartitions(len(lost))
+	return leader, follower, rows, simulator.CombineEnds(reconnects)
+}
+
+// retryBeforeReturnOfLog requires records of the lost shard after delayReturnOfLog, and with isRetried after a retry of the batch.
+func retryBeforeReturnOfLog(i simulator.Injector, isRetried bool) {
+	leader, _, rows, reconnect := delayReturnOfLog(i, layout.RowShard)
+	countRecords := func() (count uint64) {
+		i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+			response, err := c.Count(ctx, newEventCount(delayedEventName))
+			if err == nil {
+				count = response.Count
+			}
+			return err
+		})
+		return count
+	}
+	survivingCount := countRecords()
+	if isRetried {
+		deliverLogsTo(i, leader, delayedEventName, rows)
+	}
+	reconnect()
+	i.Sleep(time.Minute)
+	// The records whose link shard is lost stay absent in either case.
+	if count := countRecords(); count <= survivingCount {
+		reportViolation(i, "the count is %d, expected more than the %d records of the other shards", count, survivingCount)
+	}
+}
+
+// eraseDuringReturnOfLog erases every subject of delayReturnOfLog while the follower waits for the
+// controllers. Only its log links the traces whose row shard and link shard are lost.
+func eraseDuringReturnOfLog(i simulator.Injector) {
+	leader, follower, rows, reconnect := delayReturnOfLog(i, layout.RowShard, layout.LinkShard)
+	var children []record.Row
+	var subjects []client.Subject
+	for number := 1; number < len(rows); number++ {
+		children = append(children, record.Row{Signal: record.Logs, TraceID: rows[number].TraceID, Time: uint64(linkedRecordTime.UnixNano())})
+		subjects = append(subjects, client.Subject(getResentSubject(number)))
+	}
+	deliverLogsTo(i, leader, "children", children)
+	// An attempt that fails is followed by a scrub, so this one must wait instead.
+	var reconnects []func()
+	for _, controller := range i.ListMachinesWithRole(cluster.RoleController) {
+		reconnects = append(reconnects, i.BlockLink(follower.Name, controller.Name))
+	}
+	i.Sleep(3 * time.Second)
+	reconnect()
+	for group := range slices.Chunk(subjects, 16) {
+		i.RetryUntilSuccess("the filing", func(ctx context.Context, c *client.Client) error {
+			_, err := c.FileErasure(ctx, client.ErasureRequest{Subjects: group})
+			return err
+		})
+	}
+	simulator.CombineEnds(reconnects)()
+	i.Sleep(2 * time.Minute)
+	requireNoRecords(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
+}
+
 func init() {
+	knownIssues["retry-before-the-return-of-a-log"] = "the retry of a batch with drops keeps a log from returning its records with a trace"
+	for name, run := range map[string]func(simulator.Injector){
+		"retry-before-the-return-of-a-log":   func(i simulator.Injector) { retryBeforeReturnOfLog(i, true) },
+		"delayed-return-of-a-log":            func(i simulator.Injector) { retryBeforeReturnOfLog(i, false) },
+		"erasure-during-the-return-of-a-log": eraseDuringReturnOfLog,
+	} {
+		scenarios[name] = simulator.Scenario{
+			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true, HasSmallTasks: true, Run: run,
+			Configure: func(c *config.Config) {
+				configureShortWindows(c)
+				configureOnePartition(c)
+				c.Window, c.LinkHorizon = time.Hour, 12*time.Hour
+			},
+		}
+	}
+	scenarios["lost-shards-of-an-erased-trace"] = simulator.Scenario{
+		HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true, Run: loseShardsOfErasedTrace,
+		Configure: func(c *config.Config) {
+			configureShortWindows(c)
+			configureOnePartition(c)
+			c.Window, c.LinkHorizon = time.Hour, 12*time.Hour
+		},
+	}
 	for name, isPartial := range map[string]bool{"lost-shards-beside-a-stopped-log": false, "lost-shard-beside-a-stopped-log": true} {
 		scenarios[name] = simulator.Scenario{
 			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true, HasSmallTasks: isPartial,

@@ -16,9 +16,6 @@ var intermittentIssues = []struct {
 	scenarioNames  []string
 	failurePattern *regexp.Regexp
 }{{
-	name: "the resend of a kept batch can lack a record", scenarioNames: []string{"lost-commit-with-failed-source"},
-	failurePattern: regexp.MustCompile(`FAILURE: recovery in the history, .* no read returns record .*, which a surviving disk has held`),
-}, {
 	name: "a failed run omits records with a trace if the window after their lost one survives", scenarioNames: []string{"last-copy-in-a-failed-round-before-a-surviving-window"},
 	failurePattern: regexp.MustCompile(`FAILURE: history, which starts at [^ ]+ \[missing_record: `),
 }}

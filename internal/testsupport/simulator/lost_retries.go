@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/loadtools/verify"
 )
 
@@ -50,6 +51,7 @@ func (l lossList) exemptOmittedRecords(history *verify.History, recoveredAt veri
 		}
 	}
 	mayBeLinked := findPossiblyLinkedRecords(history, verify.ListOutcomes(history))
+	l.exemptUnreturnedRecords(history, recoveredAt, mayBeLinked)
 	for _, retry := range history.Operations {
 		if retry.Kind != verify.KindIngest || countErasedRecords(history, retry) == 0 || isOldPosition[retry.Position] || sentAt[retry.Batch] >= min(retry.Start, recoveredAt) {
 			continue
@@ -60,6 +62,55 @@ func (l lossList) exemptOmittedRecords(history *verify.History, recoveredAt veri
 		for ordinal := range batch.Subjects {
 			if id := verify.RecordID(retry.Batch*recordIDsPerBatch + ordinal); getContext(history, id).Trace != 0 && (mayLackLinks || mayBeLinked(id)) {
 				batch.OmissibleOrdinals = append(batch.OmissibleOrdinals, ordinal)
+			}
+		}
+	}
+}
+
+// maxReturnDelay bounds the time after a recovery in which a running log returns its rows of a partly lost batch.
+const maxReturnDelay = 5 * time.Second
+
+// exemptUnreturnedRecords lists the records with a trace that a log may leave out of a partly lost batch, if no storage node has them.
+// In a range of lost storage with a salvaged round, it omits those that an erasure may have removed from that round. And it
+// returns nothing after a retry, which omits all of them if the batch had drops: then no read after the recovery has any.
+func (l lossList) exemptUnreturnedRecords(history *verify.History, recoveredAt verify.Instant, mayBeLinked func(verify.RecordID) bool) {
+	firstCallAt, hasEarlyRetry := l.firstCallAt.Sub(history.Epoch), map[int]bool{}
+	answers := map[int]verify.Operation{}
+	for _, attempt := range history.Operations {
+		if attempt.Kind != verify.KindIngest {
+			continue
+		}
+		if _, isAnswered := answers[attempt.Batch]; !isAnswered && attempt.Position != "" {
+			answers[attempt.Batch] = attempt
+		}
+		hasEarlyRetry[attempt.Batch] = hasEarlyRetry[attempt.Batch] || attempt.End > firstCallAt && attempt.Start < recoveredAt+maxReturnDelay
+	}
+	lastReadAt, _ := listLastReads(history)
+	outcomes := verify.ListOutcomes(history)
+	for batchIndex, answer := range answers {
+		isSalvaged := l.containsPosition(answer.Position, isInLostStorage)
+		if l.isDeclaredLost(answer.Position) || !isSalvaged && !l.isOnlyInLogs(answer.Position) {
+			continue
+		}
+		batch := &history.Batches[batchIndex]
+		var unstored []verify.RecordID
+		for ordinal := range batch.Subjects {
+			id := verify.RecordID(batchIndex*recordIDsPerBatch + ordinal)
+			selected := l.selectRecord(id, answer.Position)
+			if getContext(history, id).Trace != 0 && slices.ContainsFunc(l.Recoveries, func(recovery client.Recovery) bool {
+				readable := selected.readable[getRecoveryKey(recovery)]
+				return !readable.storage.positions[answer.Position] && !readable.shards.positions[answer.Position]
+			}) {
+				unstored = append(unstored, id)
+			}
+		}
+		isRetryFirst := hasEarlyRetry[batchIndex] && countErasedRecords(history, answer) > 0 &&
+			!slices.ContainsFunc(unstored, func(id verify.RecordID) bool { return lastReadAt[id] >= recoveredAt })
+		for _, id := range unstored {
+			// An arrival time has whole seconds.
+			isOld := recoveredAt-outcomes[id].SentAt+time.Second >= history.LinkHorizon/12
+			if isRetryFirst || isSalvaged && (isOld || mayBeLinked(id) || l.mayRouteToLostLinks(getContext(history, id).Trace)) {
+				batch.OmissibleOrdinals = append(batch.OmissibleOrdinals, int(id)%recordIDsPerBatch)
 			}
 		}
 	}

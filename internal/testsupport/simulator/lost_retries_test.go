@@ -75,3 +75,40 @@ func TestMalformedRecordExcusesNoOmission(t *testing.T) {
 		t.Errorf("OmissibleOrdinals = %v, expected none", history.Batches[0].OmissibleOrdinals)
 	}
 }
+
+func TestLogMayOmitRecordsWithATraceOnlyAfterARetryOrAnErasure(t *testing.T) {
+	first, retry := newAttempt(0, time.Second, http.StatusOK, "0:9"), newAttempt(0, 30*time.Second, http.StatusOK, "0:9")
+	complete, lateRetry := first, newAttempt(0, time.Minute, http.StatusOK, "0:9")
+	first.RejectedCount = 1
+	read := verify.Operation{Kind: verify.KindQuery, Start: time.Minute, Records: []verify.RecordID{1}}
+	for name, test := range map[string]struct {
+		operations             []verify.Operation
+		isWhole, isSecondSaved bool
+		lostLinkTrace          int
+		expected               []int
+	}{
+		"no retry":                 {operations: []verify.Operation{first}},
+		"retry with drops":         {operations: []verify.Operation{first, retry}, expected: []int{1, 2}},
+		"retry without drops":      {operations: []verify.Operation{complete, retry}},
+		"late retry":               {operations: []verify.Operation{first, lateRetry}},
+		"log precedes the retry":   {operations: []verify.Operation{first, retry, read}},
+		"record in a shard":        {operations: []verify.Operation{first, retry, read}, isSecondSaved: true, expected: []int{2}},
+		"lost link shard":          {operations: []verify.Operation{first}, lostLinkTrace: 2, expected: []int{2}},
+		"batch is lost as a whole": {operations: []verify.Operation{first, retry}, isWhole: true, lostLinkTrace: 2},
+	} {
+		losses, readable := newLostBatchList(), readablePositions{}
+		if losses.Recoveries[0].LostThrough = new(uint64(10)); !test.isWhole {
+			losses.lostBatches = nil
+		}
+		if test.isSecondSaved {
+			readable.shards.holders = []uint64{0, 1}
+		}
+		losses.readable = map[string]readablePositions{getRecoveryKey(losses.Recoveries[0]): readable}
+		losses.hasLostLinkShard = func(trace int) bool { return trace == test.lostLinkTrace }
+		batch := verify.Batch{Subjects: []int{-1, -1, -1}, Contexts: []verify.Context{{}, {Trace: 1}, {Trace: 2}}}
+		history := &verify.History{Epoch: time.Unix(0, 0), LinkHorizon: 12 * time.Hour, Batches: []verify.Batch{batch}, Operations: test.operations}
+		if losses.exemptOmittedRecords(history, 30*time.Second); !slices.Equal(history.Batches[0].OmissibleOrdinals, test.expected) {
+			t.Errorf("%s: OmissibleOrdinals = %v, expected %v", name, history.Batches[0].OmissibleOrdinals, test.expected)
+		}
+	}
+}

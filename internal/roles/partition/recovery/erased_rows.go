@@ -69,7 +69,10 @@ func omitErasedByOwner(log *raftlog.Log, rows []record.Row, arrivalSeconds uint6
 	arrival := NewLostArrival(log.View.Map(), &idempotency.Record{ArrivalSeconds: arrivalSeconds}, time.Duration(log.GetArrivalSeconds())*time.Second)
 	arrival.mayHaveOwners, arrival.mayLackTombstones = true, false
 	view := log.Tombstones.View()
-	rows = slices.DeleteFunc(slices.Clone(rows), func(row record.Row) bool {
+	// A log entry has no Subjects, without which the record of another person counts as linked.
+	batch := record.Batch{Rows: slices.Clone(rows)}
+	view.Matcher().FillSubjects(&batch)
+	rows = slices.DeleteFunc(batch.Rows, func(row record.Row) bool {
 		mayBeErased, lookupError := arrival.MayBeErased(view, &row)
 		err = cmp.Or(err, lookupError)
 		return mayBeErased

@@ -94,7 +94,7 @@ func (o *OverwriteRepair) Run() {
 	for o.Uncommitted.changed.WaitUntil(o.log.Context, o.HasEntries) == nil {
 		finished, err := o.resendOverwritten(o.Uncommitted.listEntries())
 		o.retainResentLinks(finished)
-		removalError := o.Uncommitted.removeEntries(finished)
+		removalError := o.removeFinishedEntries(finished)
 		o.log.Group.WriteErrors().RecordResult("removal of overwritten entries", removalError)
 		var scrubError error
 		if err != nil {
@@ -108,6 +108,18 @@ func (o *OverwriteRepair) Run() {
 			return
 		}
 	}
+}
+
+// removeFinishedEntries first scrubs the entries if one of finished is partly lost. Its return leaves out the erased records,
+// so no leader has derived their links, and the entry can be their last copy.
+func (o *OverwriteRepair) removeFinishedEntries(finished []entryCopy) error {
+	placement := o.log.GetPlacement()
+	if slices.ContainsFunc(finished, func(entry entryCopy) bool { return placement.CountPartialLosses(entry.Offset) > 0 }) {
+		if err := o.scrubEntries(); err != nil {
+			return err
+		}
+	}
+	return o.Uncommitted.removeEntries(finished)
 }
 
 // resendOverwritten resends each batch of entries that the leader lacks, unless it cannot have been acknowledged.
