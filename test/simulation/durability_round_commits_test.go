@@ -244,7 +244,8 @@ func init() {
 				configureShortWindows(c)
 				c.Partitions = 2
 			},
-			HasDedicatedControllers: true, ClientDuration: 4 * time.Minute, Run: func(i simulator.Injector) { loseCommitAndSources(i, variant) },
+			// The clients stop with Run. Its search for a suitable round needs their batches, and has taken over 4 minutes.
+			HasDedicatedControllers: true, ClientDuration: 12 * time.Minute, Run: func(i simulator.Injector) { loseCommitAndSources(i, variant) },
 		}
 	}
 	scenarios["rounds-beside-unconfirmed-storage"] = simulator.Scenario{
