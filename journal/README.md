@@ -108,6 +108,7 @@ A problem, the options with their numbers, and the choice.
 - [Reads start with the spill while storage lags](decisions/reads-while-storage-lags.md)
 - [Refusing deposits does not protect the disk reserve](decisions/refusal-of-deposits.md)
 - [Regrouping stored rows by owner](decisions/regrouping.md)
+- [The limits of an exact count of removed records](decisions/removal-count-limits.md)
 - [Counting the records that an erasure removes](decisions/removal-count.md)
 - [Live traffic beside a replay storm](decisions/replay-storm.md)
 - [Retention by signal](decisions/retention-by-signal.md)
@@ -164,8 +165,10 @@ Benchmarks, fault campaigns and reviews.
 - [The baseline](measurements/baseline.md)
 - [Caveats, warnings and safety options](measurements/caveats.md)
 - [The simulation excused more after a loss than the manual does](measurements/checks-of-lost-batches.md)
+- [Cost of the batches that logs keep during an outage of storage](measurements/cost-of-kept-batches.md)
 - [What the fixes after 0.4.0 cost the main job](measurements/cost-of-the-evidence-and-recovery-fixes.md)
 - [What the fixes since 7554404 cost together](measurements/cost-of-the-fixes.md)
+- [What the fixes of retries, vetoes and limits cost the main job](measurements/cost-of-the-retry-and-limit-fixes.md)
 - [The day-30 benchmark](measurements/day-30-benchmark.md)
 - [Figures before regrouping](measurements/earlier-figures.md)
 - [Erasure cost at 30 days](measurements/erasure-cost.md)
@@ -188,8 +191,10 @@ Benchmarks, fault campaigns and reviews.
 - [The cost of matcher 5](measurements/matcher-version-5.md)
 - [One-core machines, after credits, delegates and rounds as tasks](measurements/one-core-machines.md)
 - [Why most reads failed under overload and power losses](measurements/reads-under-power-losses.md)
+- [The relaxed checks of 0.4.0, and the tests of open bugs](measurements/relaxed-checks.md)
 - [Review of the changed checks](measurements/review-of-changed-checks.md)
 - [Review of the checks for surviving copies](measurements/review-of-surviving-copy-checks.md)
+- [Review of the loss checks after the logs kept their batches](measurements/review-of-the-checks-for-kept-batches.md)
 - [Rolling upgrades and rotations behind a balancer](measurements/rolling-restarts.md)
 - [Keeping rounds ahead of ingest on separate machines](measurements/rounds-on-the-fleet.md)
 - [Scaling](measurements/scaling.md)
@@ -215,6 +220,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Adding a backup left every node joining](bugs/added-backup-deadlock.md)
 - [An added backup kept a shorter retention](bugs/added-backup-kept-a-short-retention.md)
 - [An added backup repeated audit events](bugs/added-backup-repeated-audit-events.md)
+- [`ledger export` refused to replace a compacted backup that had been added](bugs/added-compacted-backup-was-not-replaceable.md)
 - [An added erasure was missing from lists, drops and its receipt](bugs/added-erasure-sequences.md)
 - [`recover` did not report a newly added partition that was lost](bugs/added-partition-unknown-to-survivors.md)
 - [The receipt of an added erasure omitted a download of its rider](bugs/added-receipt-omits-download.md)
@@ -226,6 +232,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The simulation's audit read a record that a damaged JSON part never held](bugs/audit-misreads-damaged-json-part.md)
 - [A downloaded backup left no audit event](bugs/backup-download-audit.md)
 - [The scheduled export replaced the last copy of a tombstone](bugs/backup-of-another-history.md)
+- [An empty storage replica made logs discard their last copies](bugs/backups-confirmed-by-an-empty-replica.md)
 - [A log discarded the last copy of a batch before it was stored again](bugs/backups-discarded-before-their-resend.md)
 - [A log did not pass an erasure while both storage nodes were down](bugs/backups-hold-erasures-during-a-storage-outage.md)
 - [The inherited key of another rider's row matched as a rider](bugs/base-object-of-another-row.md)
@@ -268,7 +275,9 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A test damaged a file that the database did not use](bugs/damage-in-an-unused-file.md)
 - [An erasure that was filed in NFD missed NFC after the upgrade](bugs/decomposed-erasure-after-upgrade.md)
 - [Decorated values were filed and erased nobody](bugs/decorated-values-erase-nobody.md)
+- [A deferred link hid a late link](bugs/deferred-link-settles-a-late-link.md)
 - [The demo did not expect linked records to go](bugs/demo-counts-linked-records.md)
+- [Deposits still fill a disk that is already critical](bugs/deposits-fill-a-critical-disk.md)
 - [A derived link outlived its veto, and erased another person's trace](bugs/derived-link-outlives-its-veto.md)
 - [Sort orders, line numbers and service principals kept linked records](bugs/descriptions-keep-linked-records.md)
 - [Running out of file descriptors](bugs/descriptor-exhaustion.md)
@@ -297,6 +306,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A dry run missed the traces whose naming record was not stored](bugs/dry-run-without-link-rows.md)
 - [A recovery stores the attempts of a deposed leader beside their retries](bugs/duplicates-from-the-suffix-of-a-deposed-seed.md)
 - [A span without an end lasted over 500 years in counts](bugs/duration-without-its-start.md)
+- [An election between two completions left erasures without a count](bugs/election-between-completions-loses-counts.md)
 - [An election made every open count a lower bound](bugs/election-makes-a-count-a-lower-bound.md)
 - [Elections between a disk snapshot and its restore](bugs/elections-after-a-rollback.md)
 - [An empty span name matched no filter](bugs/empty-span-name.md)
@@ -404,6 +414,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`recover` gave up records whose last copy is the run of a failed round](bugs/last-copy-in-a-failed-round.md)
 - [A write that kept failing was invisible, and nothing moved](bugs/lasting-write-errors.md)
 - [A new cluster started at version 1 if a controller registered late](bugs/late-controller-lowers-the-first-version.md)
+- [A late link during the upgrade scan made an earlier link look redundant](bugs/late-link-covers-an-earlier-link.md)
 - [A late link during the upgrade scan erased another rider's trace](bugs/late-link-ignores-unscanned-values.md)
 - [A late link succeeds with fewer than two witnesses](bugs/late-link-with-one-witness.md)
 - [Link tombstones used up the disk reserve of storage nodes](bugs/late-links-fill-the-disk-reserve.md)
@@ -423,20 +434,26 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Link rows of an erased rider outlived the completion after damaged link pages](bugs/link-rows-beside-damaged-link-pages.md)
 - [The digests of erased riders stayed on a node that had stopped first for an upgrade](bugs/link-rows-of-a-lagging-upgrade.md)
 - [A salvage lost the links of intact records](bugs/link-rows-of-a-salvage.md)
+- [A link was searched before the identities that protect its trace had returned](bugs/link-searched-before-the-resend-of-its-veto.md)
+- [Link tombstones did not expire while an erasure waited for their space](bugs/links-do-not-expire-behind-a-waiting-erasure.md)
 - [Links from before an alias were lost above a budget](bugs/links-expire-above-the-budget.md)
 - [Links from before an alias were lost when they expired in an outage](bugs/links-expire-in-an-outage.md)
 - [Without rounds, an export outlived the links of its rows](bugs/links-expire-without-rounds.md)
 - [Link tombstones expired at a late completion](bugs/links-expired-at-a-late-completion.md)
 - [Links that expired early after a backlog](bugs/links-expired-early.md)
 - [A listing with `start=0` covered only 24 hours](bugs/listings-from-time-zero.md)
+- [Literal hyphens counted as Unicode classes](bugs/literal-hyphens-counted-as-unicode-classes.md)
 - [The key `name` missed structured bodies and scope attributes](bugs/log-name-skips-nested-values.md)
 - [`recover` destroyed the log and spill of a quarantined node](bugs/log-of-a-quarantined-node.md)
 - [A paused node stored the retry of a log line twice](bugs/log-retry-after-a-pause.md)
 - [LogQL differed from a run of Loki, and the probes missed three kinds of line](bugs/logql-differs-from-a-run-of-loki.md)
 - [`| json` missed an invalid value before a valid member](bugs/logql-json-error.md)
 - [LogQL missed a line by its own 19-digit number](bugs/logql-long-integers.md)
+- [LogQL patterns, malformed JSON and empty captures differed from Loki](bugs/logql-patterns-and-malformed-json.md)
 - [LogQL returned other lines, series and values than Loki](bugs/logql-silent-differences.md)
+- [`trace_id="ID"` missed lines with that label](bugs/logql-trace-id-misses-lines.md)
 - [Loki's `labels` omitted displayed metadata](bugs/loki-labels-of-fields.md)
+- [One line with a long key made `json` quadratic](bugs/long-json-key-stalls-logql.md)
 - [A lookup trusted an erasure under a merged exempt key](bugs/lookup-after-exempt-merge.md)
 - [The trips under `tripsByUserId` counted as riders](bugs/lookup-results-name-riders.md)
 - [The reported period of a loss is late after an outage](bugs/loss-period-after-an-outage.md)
@@ -464,6 +481,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Each metric stored and indexed its own copy of a large scope](bugs/metric-scope-in-every-page.md)
 - [A node that had missed a slot move refused batches without the controllers](bugs/missed-slot-move.md)
 - [A deleted log file stopped its partition](bugs/missing-log-file.md)
+- [Replicas of 0.4.0 gave another result for `json` with a list](bugs/mixed-cluster-keeps-space-in-json-value.md)
 - [`increase` dropped a delta series beside a cumulative one](bugs/mixed-temporality.md)
 - [A cluster accepted more partitions than its nodes carry](bugs/more-partitions-than-the-nodes-carry.md)
 - [A retry was stored twice if its slot moved during a recovery](bugs/moving-slot-loses-kept-tail.md)
@@ -535,6 +553,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A cluster on new machines accepts a recent offline token](bugs/reformed-cluster-offline-token.md)
 - [Refused batches kept a leader overloaded](bugs/refusals-keep-a-leader-overloaded.md)
 - [A gateway discards every batch, and nothing alerts](bugs/refused-batches-without-a-metric.md)
+- [A gRPC call beyond the budget could fail permanently](bugs/refused-grpc-call-became-a-permanent-error.md)
 - [What was kept of a submission that CI refused](bugs/refused-submission.md)
 - [One regular expression blocked all reads](bugs/regex-query-blocks-all-reads.md)
 - [Regular expressions took nodes of 1 GiB to 3 GiB](bugs/regular-expressions-outside-every-budget.md)
@@ -637,6 +656,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`code>= 500` compared with the text " 500"](bugs/space-after-a-filter-operator.md)
 - [A query lacked the batches that only storage kept through a log recovery](bugs/spill-after-a-log-recovery.md)
 - [A spill that outlived the retention](bugs/spill-beyond-retention.md)
+- [The split of a request divided its traces, and stored half of an undecodable one](bugs/split-divides-a-trace.md)
 - [An export lost owners under a stale layout](bugs/stale-layout-loses-export-owners.md)
 - [An erasure was digested under older rules than those before it](bugs/stale-rules-at-filing.md)
 - [Stalled request bodies took a node beyond 1 GiB](bugs/stalled-bodies-exceed-memory.md)
@@ -652,6 +672,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [After a log recovery, one down storage replica stopped the other](bugs/storage-waits-after-a-log-recovery.md)
 - [Stored comparisons, suffixed identities and the probe limit](bugs/stored-comparisons-and-suffixed-identities.md)
 - [A filing during the upgrade scan erased another rider's trace](bugs/stored-link-ignores-unscanned-values.md)
+- [A round waited a minute for a stuck build](bugs/stuck-build-without-a-second-node.md)
 - [Rounds chose a source again that could never supply its rows](bugs/stuck-source-of-rounds.md)
 - [A swapped key and value stored the identifier in the rules](bugs/swapped-key-and-value.md)
 - [A trace ID from text changed the labels of LogQL](bugs/text-trace-id-as-a-label.md)
@@ -677,6 +698,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Arrays, CSV fields and span events were built before they were counted](bugs/values-decoded-before-they-are-counted.md)
 - [An affixed ID still kept its record in four cases](bugs/variants-beyond-stored-records.md)
 - [A rider's own ID with a suffix kept their record](bugs/variants-of-an-erased-id.md)
+- [The verification could report a segment that the store had removed](bugs/verification-of-a-removed-segment.md)
 - [An erasure missed the veto in a partition that was added during its pass](bugs/veto-in-an-added-partition.md)
 - [Three states that need an operator (open)](bugs/waits-after-several-faults.md)
 - [A search skips a window with records from before a rule change](bugs/window-arrival-is-no-lower-bound.md)
