@@ -28,3 +28,5 @@ In both scenarios a round is salvaged, so the range of the lost storage is *part
 | The retry stores its rows as a returned part, and does not end them | Removes the cause. It changes how retries and holders exclude each other, also across a second loss. |
 | Declare only the salvaged offsets partly lost | Helps the batches after that round, and not after the loss of a shard. |
 | Omit after drops only once a link tombstone has expired | Would pass the scenarios, but not help a cluster that has erased for 12 hours. |
+
+**A hang of the scenario.** 3 of 61 runs of `lost-commit-and-runs` never found a round with a redundant holder. Link shards keep their holders across windows, which can rule that out for good. Longer traffic (785ee12b) was the wrong guess. The scenario now adds a storage node at every sixth attempt.

@@ -136,7 +136,7 @@ func removeBrokenReplica(i simulator.Injector, replica client.Replica) {
 // loseCommitAndSources destroys most controllers and both storage replicas of a partition
 // when a round has written its runs. Those are then the last copies of its records.
 func loseCommitAndSources(i simulator.Injector, variant lostCommitVariant) {
-	const batchCount = 12
+	const batchCount, attemptsPerLayout = 12, 6
 	start := time.Date(1980, 1, 1, 0, 0, 0, 0, time.UTC)
 	for range 3 {
 		i.AddMachine([]cluster.Role{cluster.RoleStorage})
@@ -155,7 +155,13 @@ func loseCommitAndSources(i simulator.Injector, variant lostCommitVariant) {
 	var sources []client.Replica
 	var isDestroyed chan struct{}
 	isCounted := true
-	for sources == nil && i.Ctx.Err() == nil {
+	for attempt := 1; sources == nil && i.Ctx.Err() == nil; attempt++ {
+		// Link shards keep their holders across windows, which can rule out every redundant holder. A further node changes them.
+		if variant == lostRuns && attempt%attemptsPerLayout == 0 {
+			i.AddMachine([]cluster.Role{cluster.RoleStorage})
+			i.Sleep(20 * time.Second)
+			description = i.WaitUntilRepaired()
+		}
 		isStored := make(chan struct{})
 		start, isDestroyed = start.Add(time.Second), make(chan struct{})
 		// The driver plans no further round meanwhile, so the one after this usually has all batches.
@@ -244,8 +250,7 @@ func init() {
 				configureShortWindows(c)
 				c.Partitions = 2
 			},
-			// The clients stop with Run. Its search for a suitable round needs their batches, and has taken over 4 minutes.
-			HasDedicatedControllers: true, ClientDuration: 12 * time.Minute, Run: func(i simulator.Injector) { loseCommitAndSources(i, variant) },
+			HasDedicatedControllers: true, ClientDuration: 4 * time.Minute, Run: func(i simulator.Injector) { loseCommitAndSources(i, variant) },
 		}
 	}
 	scenarios["rounds-beside-unconfirmed-storage"] = simulator.Scenario{
