@@ -30,3 +30,5 @@ In both scenarios a round is salvaged, so the range of the lost storage is *part
 | Omit after drops only once a link tombstone has expired | Would pass the scenarios, but not help a cluster that has erased for 12 hours. |
 
 **A hang of the scenario.** 3 of 61 runs of `lost-commit-and-runs` never found a round with a redundant holder. Link shards keep their holders across windows, which can rule that out for good. Longer traffic (785ee12b) was the wrong guess. The scenario now adds a storage node at every sixth attempt.
+
+One of the next 64 runs counted 11 of 12 records. `recover` reported the run of a row shard as damaged in every copy, on the node whose runs the scenario had deleted. That the selection had read another window is inferred. The scenario now checks on the disks that the other nodes have all 12 before it destroys any.

@@ -47,12 +47,12 @@ func selectSources(i simulator.Injector, description *client.Cluster) []client.R
 	return nil
 }
 
-// countShardRecords returns the number of the nanoseconds in [start, start+count) that are the time of a record in a shard.
-func countShardRecords(i simulator.Injector, start time.Time, count uint64) int {
+// countShardRecords returns the number of the nanoseconds in [start, start+count) that are the time of a record in a shard outside excludedNodes.
+func countShardRecords(i simulator.Injector, start time.Time, count uint64, excludedNodes ...string) int {
 	isFound := map[uint64]bool{}
 	for _, m := range i.ListMachines() {
 		for _, file := range i.Disks.ListDurableFiles(m.Disk)[0] {
-			if !simulator.IsShardPath(file.Path) || !simulator.IsSegmentPath(file.Path) {
+			if slices.Contains(excludedNodes, m.Name) || !simulator.IsShardPath(file.Path) || !simulator.IsSegmentPath(file.Path) {
 				continue
 			}
 			scratch := new(simdisk.Group).NewDisk()
@@ -180,8 +180,13 @@ func loseCommitAndSources(i simulator.Injector, variant lostCommitVariant) {
 				sources = nil
 			}
 		}
+		// The selection has read the open window, which may not be that of the runs.
+		var affectedNodes []string
+		if sources != nil && damaged != nil {
+			affectedNodes = []string{damaged.Name, sources[0].Node, sources[1].Node}
+		}
 		// A round can end before the segment of one partition.
-		if countShardRecords(i, start, batchCount) < batchCount {
+		if countShardRecords(i, start, batchCount, affectedNodes...) < batchCount {
 			sources = nil
 		}
 		if sources == nil {
