@@ -20,11 +20,12 @@ func reportRemoval(t *testing.T, fs vfs.FS, destroyError error) (report cluster.
 	env := platform.NewSystemEnv()
 	env.FS = fs
 	require.NoError(t, fs.MkdirAll("/storage/0-1/wal", 0o700))
-	set, err := Start(env, destroyingView{}, Config[Instance]{
+	set := New(env, destroyingView{}, Config[Instance]{
 		Directory: "/storage", ReportSoon: func() {},
 		List:    func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
 		Destroy: func(cluster.Epoch) error { return destroyError },
 	})
+	err := set.Start()
 	require.NoError(t, err)
 	time.Sleep(time.Minute)
 	set.AddToReport(&report)
@@ -65,7 +66,7 @@ func TestUndeletableUnregisteredReplicaPreventsTheStart(t *testing.T) {
 	env := platform.NewSystemEnv()
 	env.FS = newFSWithoutRemovals()
 	require.NoError(t, env.FS.MkdirAll("/storage/0-7/wal", 0o700))
-	_, err := Start(env, fixedView{}, Config[Instance]{Directory: "/storage", ReportSoon: func() {}, List: func(*cluster.Partition) []cluster.Replica { return nil }})
+	err := New(env, fixedView{}, Config[Instance]{Directory: "/storage", ReportSoon: func() {}, List: func(*cluster.Partition) []cluster.Replica { return nil }}).Start()
 	if !errors.Is(err, syscall.EPERM) {
 		t.Errorf("Start() = %v, expected %v", err, syscall.EPERM)
 	}

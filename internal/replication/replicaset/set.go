@@ -101,18 +101,24 @@ type Set[T Instance] struct {
 	writeErrors map[cluster.Epoch]*diskspace.ErrorTracker
 }
 
-// Start opens the replicas of the current map and then follows view.
-func Start[T Instance](env platform.Env, view cluster.View, config Config[T]) (*Set[T], error) {
+// New returns a Set without replicas. A replica can use its Set as soon as it is open, so store the result before Start.
+func New[T Instance](env platform.Env, view cluster.View, config Config[T]) *Set[T] {
+	return &Set[T]{env: env, view: view, config: config, done: make(chan struct{}), instances: map[key]T{}}
+}
+
+// Start opens the replicas of the current map and then follows the view. After an error, s is closed.
+func (s *Set[T]) Start() error {
+	env, view, config := s.env, s.view, s.config
 	if err := platform.CreateDirectory(env.FS, config.Directory); err != nil {
-		return nil, err
+		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Set[T]{env: env, view: view, config: config, cancel: cancel, done: make(chan struct{}), instances: map[key]T{}}
+	s.cancel = cancel
 	changed := view.MapChanged()
 	err := s.reconcile()
 	if errors.Is(err, errUnregisteredFiles) {
 		close(s.done)
-		return nil, errors.Join(err, s.Close())
+		return errors.Join(err, s.Close())
 	}
 	go func() {
 		defer close(s.done)
@@ -133,7 +139,7 @@ func Start[T Instance](env platform.Env, view cluster.View, config Config[T]) (*
 			err = s.reconcile()
 		}
 	}()
-	return s, nil
+	return nil
 }
 
 // Close stops every replica.

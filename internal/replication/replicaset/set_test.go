@@ -27,13 +27,14 @@ func TestFullDiskAtOpenIsNoFailure(t *testing.T) {
 	for openError, expectedCount := range map[error]int{syscall.ENOSPC: 0, syscall.EIO: 1} {
 		env := platform.NewSystemEnv()
 		env.FS = vfs.NewMem()
-		set, err := Start(env, fixedView{}, Config[Instance]{
+		set := New(env, fixedView{}, Config[Instance]{
 			Directory: "/storage", ReportSoon: func() {},
 			List: func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
 			Open: func(*cluster.Partition, cluster.Replica, string) (Instance, error) {
 				return nil, fmt.Errorf("open: %w", openError)
 			},
 		})
+		err := set.Start()
 		require.NoError(t, err)
 		var report cluster.Report
 		set.AddToReport(&report)
@@ -59,11 +60,12 @@ func TestPostponedRemovalKeepsAndReportsTheFiles(t *testing.T) {
 		env.FS = vfs.NewMem()
 		require.NoError(t, env.FS.MkdirAll("/storage/0-1", 0o700))
 		for _, isRemoved := range []bool{false, true} {
-			set, err := Start(env, destroyingView{}, Config[Instance]{
+			set := New(env, destroyingView{}, Config[Instance]{
 				Directory: "/storage", ReportSoon: func() {},
 				List:                func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
 				MustPostponeRemoval: func(*cluster.Partition) bool { return !isRemoved },
 			})
+			err := set.Start()
 			require.NoError(t, err)
 			time.Sleep(time.Hour)
 			var report cluster.Report

@@ -95,7 +95,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 	h := newHost(env, config, database)
 	h.failedProbes.Store(&failedProbeCounts{})
 	h.load.readCPUTimes = env.ReadCPUTimes
-	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
+	h.replicas = replicaset.New(env, config.View, replicaset.Config[*replica]{
 		Directory:  config.Directory,
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Log },
 		Open:       h.openReplica,
@@ -103,7 +103,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		ReportSoon: config.ReportSoon, MustPostponeRemoval: (*cluster.Partition).HasOneRecoveredLog, ReleaseFailed: h.failedSpills.closeSpills,
 		PrepareRemoval: h.prepareRemoval, RemovalPrepared: h.removals.Finished,
 	})
-	if err != nil {
+	if err := h.replicas.Start(); err != nil {
 		h.removals.Close()
 		return nil, errors.Join(err, database.Close())
 	}

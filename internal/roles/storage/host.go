@@ -70,14 +70,13 @@ type Host struct {
 // Start opens the storage replicas of the node.
 func Start(env platform.Env, config Config) (*Host, error) {
 	h := &Host{Config: config, comparisons: replicaset.NewRemovalTasks(), env: env}
-	var err error
-	h.replicas, err = replicaset.Start(env, config.View, replicaset.Config[*replica]{
+	h.replicas = replicaset.New(env, config.View, replicaset.Config[*replica]{
 		Directory:  config.Directory,
 		List:       func(partition *cluster.Partition) []cluster.Replica { return partition.Storage },
 		Open:       h.openReplica,
 		ReportSoon: config.ReportSoon, PrepareRemoval: h.prepareRemoval, RemovalPrepared: h.comparisons.Finished,
 	})
-	if err != nil {
+	if err := h.replicas.Start(); err != nil {
 		return nil, err
 	}
 	partitionrpc.ServeProbes(config.Transport)
