@@ -23,6 +23,8 @@ import (
 type lostStorageCase struct {
 	// isHolderStopped leaves that copy to one follower, which stops before storage takes the batch.
 	isHolderStopped bool
+	// isHolderReplaced keeps that follower down until another collector has replaced its replica.
+	isHolderReplaced bool
 	// isRestarted restarts every collector after it has truncated its log.
 	isRestarted bool
 	// isErased files the erasure of the subject of the batch before the recovery.
@@ -52,6 +54,10 @@ func (c lostStorageCase) run(i simulator.Injector) {
 	if i.Sleep(300 * time.Millisecond); c.isHolderStopped {
 		startHolder = follower.HoldDown(simulator.StopKill)
 		i.Sleep(25 * time.Second)
+	}
+	if c.isHolderReplaced {
+		i.AddMachine([]cluster.Role{cluster.RoleCollector})
+		i.Sleep(i.Config.RepairDelay + time.Minute)
 	}
 	for i.Ctx.Err() == nil && slices.ContainsFunc(storage, func(m *simulator.Machine) bool { return !hasText(i, m, datadir.Storage, attemptEventName) }) {
 		i.Sleep(100 * time.Millisecond)
@@ -86,7 +92,11 @@ func (c lostStorageCase) run(i simulator.Injector) {
 	}
 	i.RecoverPartitions(len(storage))
 	i.Sleep(10 * time.Second)
-	requireCount(i, newEventCount(attemptEventName), expectedCount)
+	if !c.isHolderReplaced {
+		requireCount(i, newEventCount(attemptEventName), expectedCount)
+	} else if count := readCount(i, newEventCount(attemptEventName)); count != 1 {
+		reportViolation(i, "the count is %d after the recovery, expected 1", count)
+	}
 	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
 		i.Failf("the retry fails: %v", err)
 	}
@@ -277,6 +287,17 @@ func loseShardsOfErasedTrace(i simulator.Injector) {
 	requireCount(i, newEventCount(eventName), 1)
 }
 
+func readCount(i simulator.Injector, request client.CountRequest) (count uint64) {
+	i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+		response, err := c.Count(ctx, request)
+		if err == nil {
+			count = response.Count
+		}
+		return err
+	})
+	return count
+}
+
 const delayedEventName = "delayed-batch"
 
 // delayReturnOfLog destroys the disks of one shard of each of lostKinds while the log of a stopped follower has rows, each with its own subject and trace.
@@ -324,24 +345,14 @@ func delayReturnOfLog(i simulator.Injector, lostKinds ...layout.ShardKind) (lead
 // retryBeforeReturnOfLog requires records of the lost shard after delayReturnOfLog, and with isRetried after a retry of the batch.
 func retryBeforeReturnOfLog(i simulator.Injector, isRetried bool) {
 	leader, _, rows, reconnect := delayReturnOfLog(i, layout.RowShard)
-	countRecords := func() (count uint64) {
-		i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
-			response, err := c.Count(ctx, newEventCount(delayedEventName))
-			if err == nil {
-				count = response.Count
-			}
-			return err
-		})
-		return count
-	}
-	survivingCount := countRecords()
+	survivingCount := readCount(i, newEventCount(delayedEventName))
 	if isRetried {
 		deliverLogsTo(i, leader, delayedEventName, rows)
 	}
 	reconnect()
 	i.Sleep(time.Minute)
 	// The records whose link shard is lost stay absent in either case.
-	if count := countRecords(); count <= survivingCount {
+	if count := readCount(i, newEventCount(delayedEventName)); count <= survivingCount {
 		reportViolation(i, "the count is %d, expected more than the %d records of the other shards", count, survivingCount)
 	}
 }
@@ -376,6 +387,7 @@ func eraseDuringReturnOfLog(i simulator.Injector) {
 }
 
 func init() {
+	knownIssues["lost-storage-beside-a-replaced-log"] = "a replaced log replica is destroyed with the last copy of its batches"
 	knownIssues["retry-before-the-return-of-a-log"] = "the retry of a batch with drops keeps a log from returning its records with a trace"
 	for name, run := range map[string]func(simulator.Injector){
 		"retry-before-the-return-of-a-log":   func(i simulator.Injector) { retryBeforeReturnOfLog(i, true) },
@@ -425,6 +437,7 @@ func init() {
 		"lost-storage-beside-running-logs":    {},
 		"lost-storage-beside-a-stopped-log":   {isHolderStopped: true},
 		"lost-storage-beside-a-restarted-log": {isHolderStopped: true, isRestarted: true},
+		"lost-storage-beside-a-replaced-log":  {isHolderStopped: true, isHolderReplaced: true},
 		"lost-storage-beside-an-erased-log":   {isHolderStopped: true, isErased: true},
 		"lost-storage-beside-a-stale-leader":  {isHolderStopped: true, hasStaleLeader: true},
 
