@@ -21,12 +21,12 @@ func (v *View) checkEarlierCopy(row *record.Row, mayHaveOwners bool) (mayBeRemov
 		if found.WasAlwaysVetoed || found.IsShared && !mayHaveOwners {
 			continue
 		}
-		// A shared trace has no tombstone for some of its erased subjects.
-		// A round that preceded the veto of a mention has stored that as an owner.
-		if found.IsShared {
+		// A shared trace has no tombstone for some of its erased subjects, and a release has no verdict.
+		if found.IsShared && (!found.IsVetoed || found.InvalidatesOwner) {
 			return true, nil
 		}
-		found.Sequence, found.Protection = found.Erasure, 0
+		// A round that preceded the veto of a mention has stored that as an owner.
+		found.Sequence, found.Protection, found.IsShared, found.IsVetoed = found.Erasure, 0, false, false
 		asOwners = append(asOwners, found)
 	}
 	sequence, err := v.LimitToStoredRecords(0).checkLinks(new(*row), asOwners)
