@@ -199,6 +199,7 @@ Benchmarks, fault campaigns and reviews.
 - [Keeping rounds ahead of ingest on separate machines](measurements/rounds-on-the-fleet.md)
 - [Scaling](measurements/scaling.md)
 - [Random seeds after the fixes of evidence and recovery](measurements/seeds-after-the-evidence-fixes.md)
+- [Seeds and scripts after the fixes of retries and limits](measurements/seeds-and-scripts-after-the-retry-fixes.md)
 - [A slow machine among hundreds: the output of the script](measurements/slow-machines-among-hundreds-in-full.md)
 - [A slow machine among hundreds](measurements/slow-machines-among-hundreds.md)
 - [Stages at part load](measurements/stages-at-part-load.md)
@@ -269,6 +270,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A count included an erased record](bugs/count-of-an-erased-record.md)
 - [A count returned a late-linked record](bugs/count-returned-a-late-linked-record.md)
 - [Queued counts each masked a burst again](bugs/counts-repeat-the-mask-of-a-burst.md)
+- [A nearly full collector crashed at its start](bugs/crash-while-replicas-open.md)
 - [Token and CA files with a byte order mark were refused](bugs/credential-files-with-a-byte-order-mark.md)
 - [One cut link blocked every erasure](bugs/cut-link-blocks-erasures.md)
 - [A collector that cannot reach storage](bugs/cut-off-collector.md)
@@ -445,6 +447,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Literal hyphens counted as Unicode classes](bugs/literal-hyphens-counted-as-unicode-classes.md)
 - [The key `name` missed structured bodies and scope attributes](bugs/log-name-skips-nested-values.md)
 - [`recover` destroyed the log and spill of a quarantined node](bugs/log-of-a-quarantined-node.md)
+- [A log left other people's records out of a batch that it returned](bugs/log-omits-the-records-of-other-people.md)
 - [A paused node stored the retry of a log line twice](bugs/log-retry-after-a-pause.md)
 - [LogQL differed from a run of Loki, and the probes missed three kinds of line](bugs/logql-differs-from-a-run-of-loki.md)
 - [`| json` missed an invalid value before a valid member](bugs/logql-json-error.md)
@@ -452,6 +455,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [LogQL patterns, malformed JSON and empty captures differed from Loki](bugs/logql-patterns-and-malformed-json.md)
 - [LogQL returned other lines, series and values than Loki](bugs/logql-silent-differences.md)
 - [`trace_id="ID"` missed lines with that label](bugs/logql-trace-id-misses-lines.md)
+- [After an outage of all nodes, the logs do not return every batch of lost storage](bugs/logs-miss-batches-after-an-outage-of-all-nodes.md)
 - [Loki's `labels` omitted displayed metadata](bugs/loki-labels-of-fields.md)
 - [One line with a long key made `json` quadratic](bugs/long-json-key-stalls-logql.md)
 - [A lookup trusted an erasure under a merged exempt key](bugs/lookup-after-exempt-merge.md)
@@ -464,6 +468,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A lost link page let an erasure destroy a shared trace](bugs/lost-link-page.md)
 - [A recovery of the controllers loses a read barrier](bugs/lost-read-barrier.md)
 - [Receipts lost `links_lost_at` with the controllers](bugs/lost-recovery-reports.md)
+- [The retry of a lost batch omits the record of another rider](bugs/lost-retry-omits-another-rider.md)
 - [The retry of a lost batch brought back erased records](bugs/lost-retry-restores-erased-records.md)
 - [A lost `state` file made a missing segment look expired](bugs/lost-state-file.md)
 - [`recover` gave up lost storage although a collector had the batches](bugs/lost-storage-ignores-log-files.md)
@@ -569,6 +574,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A replaced storage replica deleted the last copy at its return](bugs/replaced-copy-returns-without-a-leader.md)
 - [A replaced log was deleted without a comparison](bugs/replaced-diverged-log.md)
 - [A replaced storage replica was deleted with the last copy of a lost history](bugs/replaced-diverged-storage.md)
+- [A replaced log replica is destroyed with the last copy of its batches](bugs/replaced-log-is-destroyed-with-its-batches.md)
 - [A replacement log that died after its promotion cost the quorum](bugs/replacement-log-costs-the-quorum.md)
 - [Needless replacements delayed erasures after a storage stall](bugs/replacements-after-a-storage-stall.md)
 - [A retry gets its 200 while one disk holds the batch](bugs/replay-from-the-only-log-of-a-recovery.md)
@@ -608,6 +614,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The retry of a partly lost batch restored nothing](bugs/retry-of-a-partly-lost-batch.md)
 - [The retry of a mention erased the trace of another rider](bugs/retry-of-a-vetoed-mention.md)
 - [A retry was stored twice although its idempotency record had survived](bugs/retry-of-the-tail-of-a-seed.md)
+- [Linked records stayed after a log had returned their naming batch](bugs/returned-batch-loses-its-links.md)
 - [`rewind-queue` wrote to the queue of a running Collector](bugs/rewind-edits-a-running-queue.md)
 - [A rotation of the secret leaves files that do not work](bugs/rotation-files.md)
 - [A round took records past the upgrade scan](bugs/round-bypasses-the-upgrade-scan.md)
