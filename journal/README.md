@@ -468,6 +468,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A lost link page let an erasure destroy a shared trace](bugs/lost-link-page.md)
 - [A recovery of the controllers loses a read barrier](bugs/lost-read-barrier.md)
 - [Receipts lost `links_lost_at` with the controllers](bugs/lost-recovery-reports.md)
+- [After the upgrade, the retry of a lost batch omits the record of another rider](bugs/lost-retry-after-a-released-mention.md)
 - [The retry of a lost batch omits the record of another rider](bugs/lost-retry-omits-another-rider.md)
 - [The retry of a lost batch brought back erased records](bugs/lost-retry-restores-erased-records.md)
 - [A lost `state` file made a missing segment look expired](bugs/lost-state-file.md)

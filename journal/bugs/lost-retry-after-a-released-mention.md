@@ -15,4 +15,4 @@
 
 **Not fixed.** A vetoed release also stands for a deferred link or a merged owner, which has no verdict. Whether it may count as a stored owner was not established, and a mistake would bring back erased records.
 
-**Check.** Since 38f6e094 it excuses every record of a trace with a mention that was erased before the upgrade, and the seed passes 12 of 12 runs. That hides this bug. To show it, remove the records with a rider's identity from that exemption in `findPossiblyLinkedRecords`. `TestReleasedMentionHasRemovedNoRowOfAnotherRider` is the expected failure.
+**Check.** 38f6e094 made it excuse every record of a trace with a mention that was erased before the upgrade, and the seed then passed 12 of 12 runs. That hid this bug, so the exemption is removed again. `TestReleasedMentionHasRemovedNoRowOfAnotherRider` is the expected failure.
