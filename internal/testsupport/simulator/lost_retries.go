@@ -13,16 +13,8 @@ import (
 // findPossiblyLinkedRecords returns a function that reports whether an erasure can have removed a record that the current rules keep.
 func findPossiblyLinkedRecords(history *verify.History, outcomes map[verify.RecordID]verify.Outcome) func(verify.RecordID) bool {
 	isShared, hasErasedRecord := listSharedTraces(history), map[int]bool{}
-	// Before cluster version 3, the link tombstone of a vetoed mention equals that of a shared trace.
-	upgradedAt := verify.Instant(math.MaxInt64)
-	if index := slices.IndexFunc(history.Operations, func(operation verify.Operation) bool { return operation.Kind == verify.KindUpgrade }); index >= 0 {
-		upgradedAt = history.Operations[index].End
-	}
 	for id, outcome := range outcomes {
 		trace := getContext(history, id).Trace
-		if history.SpansUpgrade && getContext(history, id).IsMention && max(outcome.SentAt, outcome.RemovableAt) < upgradedAt {
-			isShared[trace] = true
-		}
 		hasErasedRecord[trace] = hasErasedRecord[trace] || outcome.RemovableAt != math.MaxInt64
 	}
 	return func(id verify.RecordID) bool {
