@@ -33,6 +33,7 @@ var (
 	version2Fixture = fixture{"testdata/cluster_v2.tar.gz", 15800}
 	version3Fixture = fixture{"testdata/cluster_v3.tar.gz", 15900}
 	version4Fixture = fixture{"testdata/cluster_v4.tar.gz", 13300}
+	version5Fixture = fixture{"testdata/cluster_v5.tar.gz", 13350}
 )
 
 const (
@@ -74,6 +75,8 @@ type fixtureManifest struct {
 	Version3 version3Manifest
 	// Version4 is zero before version4Fixture.
 	Version4 version4Manifest
+	// Version5 is zero before version5Fixture.
+	Version5 version5Manifest
 }
 
 type fixtureBatch struct {

@@ -25,14 +25,14 @@ import (
 
 const frequentRounds = "cut_interval: 100ms\nregroup_interval: 100ms\nregroup_delay: 0s\n"
 
-var writesFixture = flag.Bool("fixture.write", false, "replace "+version4Fixture.path+" with a cluster that the current code writes")
+var writesFixture = flag.Bool("fixture.write", false, "replace "+version5Fixture.path+" with a cluster that the current code writes")
 
-// writeFixture replaces the archive at version4Fixture.path.
+// writeFixture replaces the archive at version5Fixture.path.
 func writeFixture(t *testing.T) {
 	directory := t.TempDir()
 	// The subtest ends, and so releases its ports, before the fixture is opened.
 	if !t.Run("write", func(t *testing.T) {
-		encoded, err := json.MarshalIndent(fillFixtureCluster(t, startFixtureCluster(t, directory, version4Fixture.basePort)), "", "  ")
+		encoded, err := json.MarshalIndent(fillFixtureCluster(t, startFixtureCluster(t, directory, version5Fixture.basePort)), "", "  ")
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, fixtureManifestName), encoded, 0o600))
 	}) {
@@ -42,7 +42,7 @@ func writeFixture(t *testing.T) {
 	for index := range fixtureNodeCount {
 		names = append(names, fmt.Sprint("n", index+1))
 	}
-	writeArchive(t, version4Fixture.path, directory, names)
+	writeArchive(t, version5Fixture.path, directory, names)
 }
 
 // fillFixtureCluster leaves records in shards, in storage replicas, in the spill and in the log, and kills cluster.
@@ -102,6 +102,8 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	eraseFromJob(t, entry)
 	manifest.Version4.addMentions(t, entry, manifest.ReceiptKey)
 	manifest.Version4.addIngestRules(t, entry)
+	manifest.Version5.SplitPosition = sendSplitRequest(t, entry).Get("Tombline-Position")
+	sendAndWaitForRound(t, entry, func() { sendTextTraceLog(t, entry, regroupedTextTrace) })
 	sendFlushedTraces(t, entry)
 	sendTraceLogs(t, entry, uncertainTrace, "user_id="+uncertainRider, "Storgata 1")
 	sendTraceLogs(t, entry, barrierTrace, "Storgata 1")
@@ -144,6 +146,7 @@ func fillFixtureCluster(t *testing.T, cluster *harness.Cluster) *fixtureManifest
 	manifest.Version2.PatchedRiderCount = pauseDuringScrub(t, entry, storage[0])
 	sendStage("logged")
 	sendGzipBatch(t, entry)
+	sendTextTraceLog(t, entry, loggedTextTrace)
 	manifest.DropCount = harness.Retry(t, func(ctx context.Context) (uint64, error) {
 		return entry.Client.GetDroppedRecordCount(ctx, manifest.CompletedErasureID)
 	})

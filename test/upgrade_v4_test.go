@@ -58,13 +58,15 @@ func readClusterSummary(t *testing.T, node *harness.Node) clusterSummary {
 func getFlushedTrace(index int) string { return fmt.Sprint("flushed-", index) }
 
 func TestVersion4FixtureOpensWithItsData(t *testing.T) {
-	if *writesFixture {
-		writeFixture(t)
-	}
 	t.Parallel()
 	directory, manifest := version4Fixture.extractFiles(t)
 	expectVersion3Files(t, directory, `"matcher_version":4`, "erasure.add_provisional")
-	expectVersion4Files(t, directory)
+	expectVersion4Files(t, directory, `"cluster_version":2`)
+	expectRemainingVersion3Data(t, openVersion4Data(t, directory, manifest, longerKeyTrace), manifest)
+}
+
+// openVersion4Data is openVersion2Data for version4Fixture and later ones. laterRider is an identity in linkedTrace.
+func openVersion4Data(t *testing.T, directory string, manifest *fixtureManifest, linkedTrace string) *harness.Cluster {
 	linkRuns := readFiles(t, directory, "n*/tombstones/*.traces")
 	opened := openVersion2Data(t, directory, manifest)
 	entry, expected := opened.Nodes[0], manifest.Version4
@@ -95,15 +97,15 @@ func TestVersion4FixtureOpensWithItsData(t *testing.T) {
 	}
 	waitUntilErased(t, entry, fileErasure(t, entry, laterRider))
 	for trace, expectedCount := range map[string]int{
-		mentionJobTrace: link.MaxValueCount + 2, sharedTrace: link.MaxValueCount + 3, vetoedTrace: 4, comparedTrace: 1, longerKeyTrace: 0,
+		mentionJobTrace: link.MaxValueCount + 2, sharedTrace: link.MaxValueCount + 3, vetoedTrace: 4, comparedTrace: 1, linkedTrace: 0,
 	} {
 		waitForCount(t, entry, client.SignalLogs, "label", trace, expectedCount)
 	}
-	expectRemainingVersion3Data(t, opened, manifest)
+	return opened
 }
 
 // expectVersion4Files fails unless directory has each file, frame, key and field that version3Fixture lacks.
-func expectVersion4Files(t *testing.T, directory string) {
+func expectVersion4Files(t *testing.T, directory, clusterVersionField string) {
 	t.Helper()
 	const frameVersionOffset = 12 - len("TLSG")
 	segments := bytes.Join(readFiles(t, directory, "n4/shards/*.rows.*.seg"), nil)
@@ -115,6 +117,6 @@ func expectVersion4Files(t *testing.T, directory string) {
 	}
 	expectTexts(t, "the tombstone journal", readFiles(t, directory, "n1/tombstones/journal")[0], `"value_pattern"`)
 	expectTexts(t, "the control database", readControlDatabase(t, filepath.Join(directory, "n1")),
-		"rs/rider-app", "provisional/state", `"cluster_version":2`, `"settings"`, `"uptime_origin"`, `"release"`, `"token_limits"`, `"service_drops"`,
+		"rs/rider-app", "provisional/state", clusterVersionField, `"settings"`, `"uptime_origin"`, `"release"`, `"token_limits"`, `"service_drops"`,
 		`"reserved"`, `"key_horizons"`, `"controllers_recovered_at"`, `"kept_trace_count"`)
 }

@@ -33,7 +33,7 @@ func (m *version4Manifest) addMentions(t *testing.T, node *harness.Node, key *cl
 		sendTraceLogs(t, node, sharedTrace, sharedBodies...)
 		sendTraceLogs(t, node, vetoedTrace, "user.id=59990001", "user_"+mentionedRider, "user_"+laterRider, filteredBody)
 		sendTraceLogs(t, node, comparedTrace, "SELECT 1 FROM trips WHERE user_id > "+laterRider, "Storgata 1")
-		sendTraceLogs(t, node, longerKeyTrace, "payer_user_id="+laterRider, "Storgata 1")
+		sendTraceLogs(t, node, payerTrace, "payer_user_id="+laterRider, "Storgata 1")
 	})
 	m.MentionErasureID = fileErasure(t, node, mentionedRider)
 	waitUntilErased(t, node, m.MentionErasureID)
