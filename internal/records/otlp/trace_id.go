@@ -121,7 +121,27 @@ func decodeTraceIDValue(kind record.ValueKind, content []byte) (traceID [traceID
 	// A phrase of 22 characters is also valid base64. An encoder leaves the last 4 bits zero, so it ends in one of four letters.
 	case kind == record.StringValue && (len(content) != base64.RawStdEncoding.EncodedLen(traceIDBytes) ||
 		!isPhrase(content) && strings.IndexByte("AQgw", content[len(content)-1]) >= 0):
-		copy(traceID[:], decodeIDText(buffer[:0], wire.KindTraceID, content))
+		if copy(traceID[:], decodeIDText(buffer[:0], wire.KindTraceID, content)) == 0 {
+			return decodeHexNumber(content)
+		}
+	}
+	return traceID
+}
+
+// decodeHexNumber returns the ID of 64 or 128 bits that text has without its leading zeros, as "%x" writes it, or zeros.
+// The field of OTLP has no such form: a sender learns of its rejection, and a cut ID would be another trace.
+func decodeHexNumber(text []byte) (traceID [traceIDBytes]byte) {
+	const shortDigitCount, longDigitCount, minShortDigitCount, minLongDigitCount = traceIDBytes, 2 * traceIDBytes, 12, 25
+	digits, hasPrefix := bytes.CutPrefix(text, []byte("0x"))
+	hasIDLength := minShortDigitCount <= len(digits) && len(digits) < shortDigitCount || minLongDigitCount <= len(digits) && len(digits) < longDigitCount
+	// A decimal number can be a time, which unrelated records share.
+	if !hasIDLength || digits[0] == '0' || !hasPrefix && !bytes.ContainsAny(digits, "abcdefABCDEF") {
+		return noTraceID
+	}
+	padded := [longDigitCount]byte([]byte("00000000000000000000000000000000"))
+	copy(padded[longDigitCount-len(digits):], digits)
+	if _, err := hex.Decode(traceID[:], padded[:]); err != nil {
+		return noTraceID
 	}
 	return traceID
 }

@@ -129,3 +129,36 @@ func TestRejectedBodyGivesItsTrace(t *testing.T) {
 		t.Errorf("the result is %+v, %v, expected a rejected row in the trace of its body", parsed, err)
 	}
 }
+func TestTraceIDInTextMayLackItsLeadingZeros(t *testing.T) {
+	for text, expected := range map[string]string{
+		longTraceID[1:]: "0" + longTraceID[1:], "0x" + longTraceID[1:]: "0" + longTraceID[1:], "B8EFFF798038103D269B633813FC60": "00b8efff798038103d269b633813fc60",
+		"269b633813fc60c": "00000000000000000269b633813fc60c", "69b633813fc60c": "00000000000000000069b633813fc60c", "0x269163381312607": "00000000000000000269163381312607",
+		// These are a time, a decimal ID, an ObjectId, an abbreviation and a cut ID.
+		"1799606149749": absentTraceID, "5208512171318403364": absentTraceID, "507f1f77bcf86cd799439011": absentTraceID, "5b8efff7": absentTraceID,
+		"0" + longTraceID[2:]: absentTraceID, longTraceID + "a": absentTraceID, longTraceID[2:] + "g": absentTraceID,
+	} {
+		for _, fields := range []string{
+			fmt.Sprintf(`"attributes":[{"key":"trace_id","value":{"stringValue":%q}}]`, text), fmt.Sprintf(`"body":{"stringValue":%q}`, `{"trace_id":"`+text+`"}`),
+		} {
+			rows, _ := parseJSON(t, record.Logs, wrapLog("{"+fields+"}"))
+			expectResolvedTraceID(t, fields, rows, expected)
+		}
+	}
+}
+
+func FuzzTraceIDInText(f *testing.F) {
+	f.Add(longTraceID[1:])
+	f.Add("0x269b633813fc60c")
+	f.Fuzz(func(t *testing.T, text string) {
+		resolve := func(text string) [16]byte {
+			return otlp.ResolveTraceID(&record.Row{Signal: record.Logs, Attributes: wire.AppendBytes(nil, 1, wire.AppendBytes(wire.AppendBytes(nil, 1, "trace_id"), 2, wire.AppendBytes(nil, 1, text)))})
+		}
+		actual, digits := resolve(text), strings.TrimPrefix(text, "0x")
+		if actual == [16]byte{} || len(digits) > 32 || strings.Trim(digits, "0123456789abcdefABCDEF") != "" {
+			return
+		}
+		if expected := resolve(strings.Repeat("0", 32-len(digits)) + digits); actual != expected {
+			t.Errorf("%q is the trace %x, expected %x as with its leading zeros", text, actual, expected)
+		}
+	})
+}
