@@ -8,6 +8,7 @@ require (
 	github.com/dchest/siphash v1.2.3
 	github.com/dustin/go-humanize v1.1.0
 	github.com/getkin/kin-openapi v0.153.0
+	github.com/grafana/jsonparser v0.0.0-20241004153430-023329977675
 	github.com/klauspost/compress v1.20.5
 	github.com/minio/minlz v1.2.4
 	github.com/parquet-go/jsonlite v1.5.5

@@ -21,12 +21,7 @@ Loki agreed on the precedence of `and`, `or`, the comma and the space, and on nu
 Where Loki 3.5.8 contradicts its documentation, the documentation decides:
 
 - It keeps the last of two equal fields, also of two parsers. The documentation keeps the first.
-- `a=~"x.*"` matches `qx`, although a matcher is anchored, and `|= "" or "x"` does not match every line.
+- `a=~"x.*"` matches `qx`, although a matcher is anchored, and neither `|= "" or "x"` nor `|~ "x|"` matches every line.
 - `line_format "{{.__error__}}"` is empty.
 
-[Patterns, malformed JSON and empty captures](logql-patterns-and-malformed-json.md) follow Loki now, with these exceptions:
-
-- `json` with a list, on a line with stray characters before a nested object or array (`{"a"::{"b":1}}`), or a backslash in a listed number or array. That is 3 to 42 of 2,500 lines with random defects, by the path. `TestUndocumentedResultsOfLoki` has one. It is not shown to be impossible.
-- Loki finds no IPv6 address that a colon follows, and `decolorize` removes only the start of a color with colons, such as `38:5:12`. That test has both. No fix was built.
-- With a list, `logfmt source="a"` in Loki takes a field `source` in preference to `a`. `|~ "x|"` does not match every line there, against its documentation.
-- Loki displays a label with an empty name for the key `""`. No query can name it.
+[Patterns, malformed JSON and empty captures](logql-patterns-and-malformed-json.md) follow Loki now, as do [JSON paths, `ip`, `decolorize` and renamed fields of `logfmt`](logql-undocumented-results.md). Loki also displays a label with an empty name for the key `""`, which no query can name.

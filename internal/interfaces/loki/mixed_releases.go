@@ -3,6 +3,7 @@ package loki
 import (
 	"context"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -158,19 +159,34 @@ func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
 		return newFirstKey()
 	case expression.FunctionLogfmt:
 		d.addProbe("logfmt", matchLine(`\\|\x{fffd}`), matchLine(`(?s)\\'|="(?:[^"\\]|\\.)*[\x00-\x1f]|`+invalidCharacter))
+		if _, label, _ := strings.Cut(c.Member, ":"); label != "" {
+			d.addProbe("logfmt with a renamed field", matchLine(`(?:^|[\x00-\x20"])`+strings.ReplaceAll(label, "_", `[^[:alnum:]\x00-\x20=]*`)+`(?:[\x00-\x20=]|$)`))
+		}
 	case expression.FunctionPattern, expression.FunctionRegexp:
 		d.addProbe("U+FFFD", matchLine(`\x{fffd}`))
 	case expression.FunctionDecolorize:
-		d.addProbe("decolorize", matchLine(`\x{9b}|\x1b(?:[^\[]|\[[0-9;:]*[^0-9;:mK])`))
+		d.addProbe("decolorize", matchLine(`\x{9b}|\x1b(?:[^\[]|\[[0-9;]*(?:[^0-9;mK]|\d{5}|$|[[:alnum:];]*\a))`))
 	case expression.FunctionContainsIP:
 		if strings.Contains(c.Text, ":") {
-			d.addProbe("ip", newTextFilter(key, expression.Equal, "false"), matchLine(`:.*::|(?:[[:xdigit:]]*:){7}`))
+			d.addProbe("ip", matchLine(unclearIPv6))
+		} else {
+			d.addProbe("ip", matchLine(unclearIPv4))
 		}
 	case expression.FunctionJSONPath:
 		d.addProbe("json with a list of fields", matchLine(`^\s*[{\["]`), newJSONPathProbe(line, c.Text))
+		c.Text, _, _ = strings.Cut(c.Text, expression.PathSeparator)
 	}
 	return key
 }
+
+// unclearIPv4 and unclearIPv6 match the addresses that adjoin other characters of an address, and a short one that ends the line.
+const (
+	unclearIPv4 = `(?:\.\d+|\d{4}|[[:xdigit:]:]:[[:xdigit:]:.]*\d)(?:\.\d+){3}|\d(?:\.\d+){3}\.`
+	unclearIPv6 = `(?:\.|[[:xdigit:]]{5}|` + addressBoundary + `:)[[:xdigit:]:.]*` + ipv6Groups + `|` + addressBoundary + `(?:::|[[:xdigit:]]::[[:xdigit:]]$)|` +
+		ipv6Groups + `[[:xdigit:]:]*(?:\.|:` + addressBoundary + `)|::` + addressBoundary
+	ipv6Groups      = `(?:::|(?::[[:xdigit:]]+){6})`
+	addressBoundary = `(?:^|$|[^[:xdigit:]:.])`
+)
 
 // invalidCharacter matches U+FFFD, a byte that is no UTF-8, and the escapes that can stand for one.
 const invalidCharacter = `\x{fffd}|\\u(?i:fffd|d[89a-f])`
@@ -197,8 +213,9 @@ func newJSONProbe(line expression.Key) expression.Filter {
 	}}
 }
 
-// newJSONPathProbe is newJSONProbe for the value under path, which 0.4.0 reads only from a line that is valid as a whole.
-func newJSONPathProbe(line expression.Key, path string) expression.Filter {
+// newJSONPathProbe is newJSONProbe for the value under the first of paths, which 0.4.0 reads only from a line that is valid as a whole.
+func newJSONPathProbe(line expression.Key, paths string) expression.Filter {
+	path, _, hasOtherPaths := strings.Cut(paths, expression.PathSeparator)
 	matchLine := func(regex string) expression.Filter { return newTextFilter(line, expression.Regex, regex) }
 	opening, defect := `\{|"\s*:`, `\}\s*[^\s,\]}]|^\s*\{[^{]*\}\s*\S|[^\s}\]]\s*$|NaN|Infinity`
 	if strings.Contains(path, "]") {
@@ -210,12 +227,32 @@ func newJSONPathProbe(line expression.Key, path string) expression.Filter {
 	}
 	value := expression.NewComputedKey(expression.FunctionJSONPath, path, line)
 	isAbsent := newTextFilter(value, expression.Equal, "")
-	return expression.Filter{Alternatives: [][]expression.Filter{
+	alternatives := [][]expression.Filter{
 		{matchLine(`^\s|` + invalidCharacter)},
+		// 0.4.0 keeps the escapes in an array.
+		{matchLine(`\\`), newTextFilter(value, expression.Regex, `^\[`)},
 		// 0.4.0 keeps the white space before an object or an array in the value.
 		{matchLine(`[:,\[]\s+[{\[]`), newTextFilter(value, expression.Regex, `^\s*[{\[]`)},
-		{matchLine(`(?s)^(?:"|\{.*[\]}]).*"\s*:`), isAbsent, newMalformedFilter(line)},
+		{matchLine(`(?s)^(?:"|[{\[].*[\]}]).*(?:"\s*:|\[)`), isAbsent, newMalformedFilter(line)},
 		{matchLine(opening), isAbsent, newMalformedFilter(line)},
 		{matchLine(opening), isAbsent, matchLine(defect)},
-	}}
+	}
+	// The rewritten request has no errors and no other paths, so a defect in an array matters on an upgraded replica too.
+	strictError := expression.NewComputedKey(expression.FunctionJSONError, jsonError, line)
+	strictError.Computation.Member = expression.StrictJSON
+	isInvalid := newTextFilter(strictError, expression.NotEqual, "")
+	if hasOtherPaths {
+		alternatives = append(alternatives, []expression.Filter{matchLine(`(?s)^\{.*\[|^\[.*["{]`), isInvalid})
+	}
+	alternatives = append(alternatives, []expression.Filter{matchLine(`(?s)\].*(?:"\s*:|\[)`), isAbsent, isInvalid})
+	// 0.4.0 reads only one of two members with the same key.
+	compiled, _ := expression.CompileLineFunction(expression.FunctionJSONPath, path)
+	if parents := compiled.ListParentKeys(); len(parents) > 0 {
+		for index, key := range parents {
+			quoted := `"` + regexp.QuoteMeta(key) + `"\s*:`
+			parents[index] = quoted + `.*` + quoted
+		}
+		alternatives = append(alternatives, []expression.Filter{isAbsent, matchLine(`(?s)` + strings.Join(parents, "|"))})
+	}
+	return expression.Filter{Alternatives: alternatives}
 }

@@ -87,22 +87,49 @@ func (p *parser) parseFieldParser(isJSON bool) {
 		if !isJSON {
 			path = string(expression.AppendFieldName(nil, path))
 		}
+		if isJSON && strings.Contains(path, expression.PathSeparator) {
+			p.fail("a JSON path has a line break")
+		}
 		field := p.compileTerm(function, path)
 		if !isJSON {
 			// Loki sets one of the two labels, at random.
 			if field.member = expression.ListedField; slices.ContainsFunc(added.terms, func(t term) bool { return t.text == path }) {
 				p.fail("logfmt gives one field two labels: copy it with label_format")
 			}
-		} else if added.defects = append(added.defects, p.compileTerm(expression.FunctionJSONPathError, path)); len(added.defects) == 1 {
-			added.defects = slices.Insert(added.defects, 0, foreignLineStart)
-			added.defects[0].member = "start"
 		}
 		added.kind, added.labels, added.terms = stageExtract, append(added.labels, label), append(added.terms, field)
 		if len(added.labels) > maxFieldCount || slices.Contains(added.labels[:len(added.labels)-1], label) {
 			p.fail("a parser repeats a label or has more than " + strconv.Itoa(maxFieldCount))
 		}
 	}
+	if isJSON && len(added.terms) > 0 && p.err == nil {
+		p.completeJSONFields(&added)
+	} else if !isJSON {
+		// In Loki, a field with the name of a label sets that label too, unless the list has that field.
+		for index, label := range added.labels {
+			if !slices.ContainsFunc(added.terms, func(t term) bool { return t.text == label }) {
+				added.terms[index].member += label
+			}
+		}
+	}
 	p.addStage(added)
+}
+
+// completeJSONFields sets the defects of added, and gives each of its terms the other paths that have an index.
+func (p *parser) completeJSONFields(added *stage) {
+	added.defects = []term{foreignLineStart}
+	added.defects[0].member = "start"
+	listed := slices.Clone(added.terms)
+	for index, field := range listed {
+		paths := field.text
+		for _, other := range listed {
+			if other.text != field.text && other.compiled.HasIndex() {
+				paths += expression.PathSeparator + other.text
+			}
+		}
+		added.terms[index] = p.compileTerm(expression.FunctionJSONPath, paths)
+		added.defects = append(added.defects, p.compileTerm(expression.FunctionJSONPathError, paths))
+	}
 }
 
 func (p *parser) parseCaptureParser(function expression.Function) {

@@ -98,6 +98,14 @@ type term struct {
 	isSetInEmptyLine bool
 }
 
+// convertToDisplaced returns the term of the field t for a record that has its label.
+func (t term) convertToDisplaced() term {
+	if label, isListed := strings.CutPrefix(t.member, expression.ListedField); isListed && label != "" {
+		t.member = expression.DisplacedField + label
+	}
+	return t
+}
+
 func (s stage) isParser() bool { return s.kind <= stageExtract }
 
 func (s stage) parsesJSON() bool {
@@ -193,7 +201,7 @@ func (p pipeline) resolveKey(label string) expression.Key {
 		}
 		displaced, hasSuffix := strings.CutSuffix(label, displacedSuffix)
 		if field, found := last.findField(displaced); found && hasSuffix && displaced != "" {
-			sources = append(sources, newLastKey(getKey(displaced), earlier.resolveTerm(field)))
+			sources = append(sources, newLastKey(getKey(displaced), earlier.resolveTerm(field.convertToDisplaced())))
 		}
 		if len(sources) == 1 {
 			return sources[0]
@@ -304,7 +312,7 @@ func (p pipeline) apply(row *record.Row, line string, original labelSet) (string
 	for _, s := range p {
 		switch s.kind {
 		case stageJSON, stageLogfmt, stageExtract:
-			fields, isValid, err := s.parseFields(line)
+			fields, isValid, err := s.parseFields(line, original)
 			if err != nil {
 				return "", nil, err
 			} else if !isValid {
@@ -348,11 +356,14 @@ func (p pipeline) apply(row *record.Row, line string, original labelSet) (string
 	return line, labels, nil
 }
 
-// parseFields returns the fields that the parser s finds in line.
-func (s stage) parseFields(line string) (fields labelSet, isValid bool, err error) {
+// parseFields returns the fields that the parser s finds in line, whose record has the labels original.
+func (s stage) parseFields(line string, original labelSet) (fields labelSet, isValid bool, err error) {
 	fields = labelSet{}
 	if s.kind == stageExtract {
 		for index, t := range s.terms {
+			if original[s.labels[index]] != "" {
+				t = t.convertToDisplaced()
+			}
 			fields.addIfAbsent(s.labels[index], t.compiled.Compute(line, t.member))
 		}
 		return fields, !slices.ContainsFunc(s.defects, func(t term) bool { return t.compiled.Compute(line, t.member) != "" }), nil

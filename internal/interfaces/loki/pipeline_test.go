@@ -55,7 +55,7 @@ var pipelineCases = []pipelineCase{
 	{`{} | decolorize |= "ab"`, "a\x1b[?25l\x1b[2J\x1b]0\a\x1b7b", `ab {}`, true},
 	{`{} | decolorize |= "ab"`, "a\x1b[0mb", `ab {}`, false},
 	{`{} |> "a<_>b"`, `ab;a b`, `a b {}`, false},
-	{`{} |= ip("2001:db8::/32")`, `added:2001:db8::1;[2001:db8::2]:80;1:2001:db8::3`, `added:2001:db8::1 {};[2001:db8::2]:80 {}`, true},
+	{`{} |= ip("2001:db8::/32")`, `client:2001:db8::1;added:2001:db8::1;[2001:db8::2]:80;1:2001:db8::3`, `client:2001:db8::1 {};[2001:db8::2]:80 {}`, true},
 	{`{} | json | a != ip("10.0.0.0/8")`, `{"a":"10.0.0.1:80"};{"a":"11.0.0.1"};{};text`, `{"a":"11.0.0.1"} {a=11.0.0.1};text {__error__=JSONParserErr}`, false},
 	// A dot against a line break. The results are those of Loki 3.5.8.
 	{`{} | json | a=~"x.y" or a=~"x.+" or a=~"x.*y" or a=~".*(x|yy).*" or a=~"^x.*$"`, `{"a":"x\ny"};{"a":"x y"}`, `{"a":"x y"} {a=x y}`, false},
@@ -155,9 +155,11 @@ func evaluateCase(t *testing.T, view *tombstone.View, test pipelineCase) (result
 	return results, isProbed
 }
 
-func TestPipelineErrors(t *testing.T) {
+func TestPipelineErrors(t *testing.T) { checkPipelineCases(t, pipelineCases) }
+
+func checkPipelineCases(t *testing.T, cases []pipelineCase) {
 	view := openEmptyView(t)
-	for _, test := range pipelineCases {
+	for _, test := range cases {
 		if results, isProbed := evaluateCase(t, view, test); strings.Join(results, ";") != test.expected || isProbed != test.isProbed {
 			t.Errorf("%s on %q = %q with isProbed %t, expected %q with %t", test.source, test.lines, results, isProbed, test.expected, test.isProbed)
 		}
@@ -166,19 +168,31 @@ func TestPipelineErrors(t *testing.T) {
 
 // The expected results are those of Loki 3.5.8.
 func TestUndocumentedResultsOfLoki(t *testing.T) {
-	view := openEmptyView(t)
-	for name, test := range map[string]pipelineCase{
-		"StrayColon":         {source: `{} | json x="a.b"`, lines: `{"a"::{"b":1}}`, expected: `{"a"::{"b":1}} {x=1}`},
-		"AddressBeforeColon": {source: `{} |= ip("2001:db8::/32")`, lines: `from 2001:db8::1: x`},
-		"ColorWithColons":    {source: `{} | decolorize`, lines: "\x1b[38:5:12mx", expected: `:5:12mx {}`},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var violation error
-			if results, _ := evaluateCase(t, view, test); strings.Join(results, ";") != test.expected {
-				violation = fmt.Errorf("%s on %q = %q, expected %q", test.source, test.lines, results, test.expected)
-			}
-			require.ExpectFailure(t, "LogQL differs from Loki where its documentation is silent", violation)
-		})
+	checkPipelineCases(t, []pipelineCase{
+		{`{} | json x="a.b"`, `{"a"::{"b":1}}`, `{"a"::{"b":1}} {x=1}`, false},
+		{`{} | json x="a.b" | x="1"`, `{"a":{},"a":{"b":1}}`, `{"a":{},"a":{"b":1}} {x=1}`, false},
+		{`{} | json x="a.b" | x=""`, `{"a":{},"a":{"c":1}}`, `{"a":{},"a":{"c":1}} {}`, true},
+		{`{} | json a | a!=""`, `{"a":["\u0078"]}`, `{"a":["\u0078"]} {a=["x"]}`, true},
+		{`{} | json b, x="a[0]"`, `{"a":[1 "b":2,"b":3],"b":4}`, `{"a":[1 "b":2,"b":3],"b":4} {b=4 x=1}`, false},
+		{`{} |= ip("2001:db8::/32")`, `from 2001:db8::1: x;2001:db8::1.;abcde2001:db8::1`, `abcde2001:db8::1 {}`, true},
+		{`{} |= ip("2001:db8::/32")`, `12:00:01.5 from 2001:db8::1 x;[2001:db9::1]:80`, `12:00:01.5 from 2001:db8::1 x {}`, false},
+		{`{} |= ip("2001:db8::/32")`, `12:.2001:db8::1`, `12:.2001:db8::1 {}`, true},
+		{`{} | json b, x="a[0]" | b="2"`, `{"a":[1 }"b":2],"b":4}`, `{"a":[1 }"b":2],"b":4} {b=2 x=1}`, true},
+		{`{} |= ip("10.0.0.0/8")`, `from 10.0.0.1.;source:10.0.0.1;peer:10.0.0.1`, `peer:10.0.0.1 {}`, true},
+		{`{} |= ip("10.0.0.0/8")`, `12:00:01.5 peer:10.0.0.1:80`, `12:00:01.5 peer:10.0.0.1:80 {}`, false},
+		{`{} | decolorize != "y"`, "\x1b[38:5:12mx;\x1b]my title\ax;\x1b[1 qx", ":5:12mx {}; qx {}", true},
+		{`{} | logfmt v="a" | v!="0"`, `v=1;v=1 a=2;a=2 v=1;a=2 v`, `v=1 {v=1};v=1 a=2 {v=2};a=2 v=1 {v=1};a=2 v {}`, true},
+		{`{} | logfmt v="a" | v="2"`, `av=1 a=2`, `av=1 a=2 {v=2}`, false},
+		{`{} | logfmt v="a", w="v" | v="2"`, `a=2 v=1`, `a=2 v=1 {v=2 w=1}`, false},
+		{`{} | logfmt detected_level="a" | detected_level_extracted="1"`, `detected_level=1 a=2;a=2 detected_level=1`, `detected_level=1 a=2 {detected_level_extracted=1}`, true},
+	})
+}
+
+func TestIndexIntoManyUnclosedArraysIsAnError(t *testing.T) {
+	line := `{"a":1,` + strings.Repeat(`[{]]`, 1<<18)
+	results, _ := evaluateCase(t, openEmptyView(t), pipelineCase{source: `{} | json x="a[1]" | line_format "{{.__error__}}"`, lines: line})
+	if expected := `JSONParserErr {__error__=JSONParserErr}`; strings.Join(results, ";") != expected {
+		t.Errorf("the result is %q, expected %q", results, expected)
 	}
 }
 

@@ -1,10 +1,13 @@
 package expression
 
 import (
+	"encoding/json"
 	"strconv"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/grafana/jsonparser"
 )
 
 // These functions accept the malformed JSON that Loki 3.5.8 was observed to accept.
@@ -126,67 +129,36 @@ func formatJSONValue(value string) string {
 	return blankInvalidCharacters(value)
 }
 
-// findJSONKey returns what follows the colon of the first key in an outermost object of text that isSelected accepts. It skips
-// arrays and all that is no key, and stops at a key that is malformed or, with isStray, follows too many closing brackets.
-// With isNested, it reads only the object that starts text.
-func findJSONKey(text string, isNested bool, isSelected func(key string) bool) (rest string, found, isStray bool) {
-	if text = trimJSONSpace(text); isNested && !strings.HasPrefix(text, "{") {
-		return "", false, false
-	}
-	for depth := 0; text != ""; {
-		switch first := text[0]; first {
-		case '"', '[':
-			var value string
-			if value, text = cutJSONValue(text); first == '"' && depth <= 1 && strings.HasPrefix(text, ":") {
-				if depth < 1 {
-					return "", false, true
-				} else if key, isValid := unquoteJSON(value); !isValid || isSelected(key) {
-					return text[1:], isValid, false
-				}
-			}
-			continue
-		case '{':
-			depth++
-		case '}', ']':
-			if depth--; depth == 0 && isNested {
-				return "", false, false
-			}
-		}
-		text = text[1:]
-	}
-	return "", false, false
-}
+// maxMalformedScanBytes bounds the length of a malformed line times the number of its arrays, for a path with an
+// index. jsonparser can read the rest of such a line for each array.
+const maxMalformedScanBytes = 1 << 28
 
-// findJSONElement returns text from the element with index of the array that starts it.
-func findJSONElement(text string, index int) (rest string, found bool) {
-	rest, found = strings.CutPrefix(trimJSONSpace(text), "[")
-	for ; found && index > 0; index-- {
-		_, rest = cutJSONValue(rest)
-		rest, found = strings.CutPrefix(rest, ",")
-	}
-	return rest, found
-}
-
-// followPath reads line only up to the end of the value under f.path, so a later defect has no effect. isMalformed is
-// set if that value is a member of an object and cutJSONValue refuses it, or if it is absent and line has a stray key.
+// followPath returns the value under the first of f.paths. It uses the version of jsonparser that Loki 3.5.8 has, which
+// reads line only until it has found all of them. isMalformed is set if it has met a defect that it does not skip.
 func (f *LineFunction) followPath(line string) (text string, isMalformed bool) {
 	if line == "" || strings.IndexByte(`{["`, line[0]) < 0 {
 		return "", false
 	}
-	rest, found, isMember := line, true, false
-	for index := 0; found && index < len(f.path); index++ {
-		step := f.path[index]
-		if isMember = step.index < 0; isMember {
-			rest, found, isMalformed = findJSONKey(rest, index > 0, func(key string) bool { return key == step.key })
-		} else {
-			rest, found = findJSONElement(rest, step.index)
+	data := []byte(line)
+	if f.hasIndex && strings.Count(line, "[")*len(line) > maxMalformedScanBytes && !json.Valid(data) {
+		return "", true
+	}
+	defer func() {
+		// jsonparser indexes beyond the path for some malformed elements of an array.
+		if recover() != nil {
+			text, isMalformed = "", true
 		}
-	}
-	if found {
-		value, _ := cutJSONValue(rest)
-		return formatJSONValue(value), value == "" && isMember
-	} else if f.function == FunctionJSONPathError && (len(f.path) > 1 || !isMember) {
-		_, _, isMalformed = findJSONKey(line, false, func(string) bool { return false })
-	}
-	return "", isMalformed
+	}()
+	jsonparser.EachKey(data, func(pathIndex int, value []byte, kind jsonparser.ValueType, err error) {
+		if isMalformed = isMalformed || err != nil; err != nil || pathIndex != 0 || kind == jsonparser.Null {
+			return
+		}
+		if kind != jsonparser.Object {
+			if value, err = jsonparser.Unescape(value, nil); err != nil {
+				return
+			}
+		}
+		text = blankInvalidCharacters(string(value))
+	}, f.paths...)
+	return text, isMalformed
 }

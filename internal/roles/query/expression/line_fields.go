@@ -82,11 +82,11 @@ func blankInvalidCharacters(text string) string {
 // ForEachLogfmtField is ForEachJSONField for the pairs key=value and key="value" of line.
 // It skips everything else, and always reports true.
 func ForEachLogfmtField(line string, visit func(name []byte, value string) bool) bool {
-	forEachLogfmtPair(line, func(name []byte, value string) bool { return visit(name, blankInvalidCharacters(value)) })
+	forEachLogfmtPair(line, false, func(name []byte, value string) bool { return visit(name, blankInvalidCharacters(value)) })
 	return true
 }
 
-func forEachLogfmtPair(line string, visit func(name []byte, value string) bool) {
+func forEachLogfmtPair(line string, visitsBareKeys bool, visit func(name []byte, value string) bool) {
 	cutToken := func(text string) (token, rest string) {
 		if end := strings.IndexFunc(text, func(character rune) bool { return character <= ' ' }); end >= 0 {
 			return text[:end], text[end+1:]
@@ -96,7 +96,7 @@ func forEachLogfmtPair(line string, visit func(name []byte, value string) bool) 
 	for name := make([]byte, 0, 64); line != ""; {
 		token, rest := cutToken(line)
 		key, value, isPair := strings.Cut(token, "=")
-		if isPair = isPair && key != "" && !strings.Contains(key, `"`); isPair && strings.HasPrefix(value, `"`) {
+		if isPair = (isPair || visitsBareKeys) && key != "" && !strings.Contains(key, `"`); isPair && strings.HasPrefix(value, `"`) {
 			value, rest, isPair = cutQuotedValue(line[len(key)+1:])
 		} else if strings.ContainsAny(value, `="`) {
 			isPair = false
@@ -105,6 +105,22 @@ func forEachLogfmtPair(line string, visit func(name []byte, value string) bool) 
 			break
 		}
 	}
+}
+
+// findLogfmtField implements FunctionLogfmt.
+func findLogfmtField(line, field, member string) (result string) {
+	label, isDisplaced := strings.CutPrefix(member, DisplacedField)
+	label, isFromLabel := strings.TrimPrefix(label, ListedField), false
+	forEachLogfmtPair(line, label != "", func(name []byte, value string) bool {
+		if isLabel := label != "" && string(name) == label; isLabel || string(name) == field && (result == "" || isFromLabel) {
+			result, isFromLabel = value, isLabel
+		}
+		return result == "" && !isFromLabel || label != "" && !isDisplaced
+	})
+	if blanked := blankInvalidCharacters(result); blanked == result || member == "" {
+		return blanked
+	}
+	return ""
 }
 
 // cutQuotedValue splits text, which starts with a quote, after the closing one. Without a closing quote, rest is empty.

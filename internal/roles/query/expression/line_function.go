@@ -1,6 +1,8 @@
 package expression
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"net/netip"
 	"regexp"
@@ -39,12 +41,24 @@ const (
 	FunctionIsIP Function = "is_ip"
 )
 
-// ListedField is the Member of FunctionLogfmt for a field of a list, which is empty if its value has U+FFFD.
-const ListedField = "listed"
+// These start the Member of FunctionLogfmt for a field of a list, which is empty if its value has U+FFFD. The name of
+// its label may follow. A field with that name sets the label too: the later one counts, or with DisplacedField the earlier.
+const (
+	ListedField    = "listed:"
+	DisplacedField = "displaced:"
+)
+
+// StrictJSON is the Member of FunctionJSONError that reports each line which is no valid JSON. Release 0.4.0 ignores it.
+const StrictJSON = "*"
+
+// PathSeparator precedes each further path in the Text of FunctionJSONPath and FunctionJSONPathError. Those are the
+// paths of the same list that have an index, which change how a malformed array is read.
+const PathSeparator = "\n"
 
 var (
-	// escapeSequence is a control sequence, an operating system command or another escape sequence of ECMA-48.
-	escapeSequence = regexp.MustCompile(`(?:\x1b\[|\x{9b})[0-?]*[!-/]*[@-~]|\x1b\][^\a\x1b]*(?:\a|\x1b\\)|\x1b[!-/]*[0-Z^-~]`)
+	// escapeSequence matches what Loki 3.5.8 was observed to remove: a prefix, and then either
+	// text up to a BEL, or parameters of up to 4 digits and a final character.
+	escapeSequence = regexp.MustCompile(`[\x1b\x{9b}][#();?\[\]]*(?:[[:alnum:];]*\a|(?:\d{1,4}(?:;\d{0,4})*)?[0-9<=>A-PRZcf-nqrty~])`)
 	patternCapture = regexp.MustCompile(`<[A-Za-z_][A-Za-z0-9_]*>`)
 	jsonPathStep   = regexp.MustCompile(`^(?:\.([A-Za-z_][A-Za-z0-9_]*)|\[(\d{1,9})\]|\[("(?:[^"\\]|\\.)*")\])`)
 	captureName    = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
@@ -62,14 +76,9 @@ type LineFunction struct {
 	function    Function
 	text        string
 	regex       *compiledRegex
-	path        []jsonStep
+	paths       [][]string
+	hasIndex    bool
 	first, last netip.Addr
-}
-
-// jsonStep selects the member key of an object if index is negative, else an element of an array.
-type jsonStep struct {
-	key   string
-	index int
 }
 
 // CompileLineFunction returns errors that do not hold text. After an error, the result computes nothing.
@@ -85,7 +94,9 @@ func CompileLineFunction(function Function, text string) (f *LineFunction, err e
 			f.Captures = f.regex.captureNames
 		}
 	case function == FunctionJSONPath || function == FunctionJSONPathError:
-		err = f.compilePath()
+		for path := range strings.SplitSeq(text, PathSeparator) {
+			err = cmp.Or(err, f.compilePath(path))
+		}
 	case function == FunctionContainsIP || function == FunctionIsIP:
 		err = f.compileAddresses()
 	}
@@ -114,30 +125,42 @@ func (f *LineFunction) compilePattern() error {
 	return nil
 }
 
-func (f *LineFunction) compilePath() error {
-	rest := f.text
+// compilePath adds the path rest to f.paths, in which an index keeps its brackets.
+func (f *LineFunction) compilePath(rest string) error {
 	if !strings.HasPrefix(rest, "[") {
 		rest = "." + rest
 	}
+	var path []string
 	for rest != "" {
-		match, err := jsonPathStep.FindStringSubmatch(rest), error(nil)
-		step := jsonStep{index: -1}
+		match, step, err := jsonPathStep.FindStringSubmatch(rest), "", error(nil)
 		switch {
 		case match == nil:
 			err = strconv.ErrSyntax
 		case match[2] != "":
-			step.index, err = strconv.Atoi(match[2])
+			step = match[0]
 		case match[3] != "":
-			step.key, err = strconv.Unquote(match[3])
+			step, err = strconv.Unquote(match[3])
 		default:
-			step.key = match[1]
+			step = match[1]
 		}
 		if err != nil {
 			return errors.New(`expected a JSON path such as servers[0].name or headers["User-Agent"]`)
 		}
-		f.path, rest = append(f.path, step), rest[len(match[0]):]
+		path, rest, f.hasIndex = append(path, step), rest[len(match[0]):], f.hasIndex || strings.HasPrefix(step, "[")
 	}
+	f.paths = append(f.paths, path)
 	return nil
+}
+
+// HasIndex reports whether a JSON path of f selects an element of an array.
+func (f *LineFunction) HasIndex() bool { return f.hasIndex }
+
+// ListParentKeys returns the keys in the first JSON path of f that another step follows.
+func (f *LineFunction) ListParentKeys() []string {
+	if len(f.paths) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(f.paths[0][:len(f.paths[0])-1]), func(step string) bool { return strings.HasPrefix(step, "[") })
 }
 
 func (f *LineFunction) compileAddresses() error {
@@ -194,11 +217,7 @@ func (f *LineFunction) Compute(line, member string) (result string) {
 			ForEachJSONField(line, func(name []byte, value string) bool { return value != "" || selectField(name, "true") })
 		}
 	case FunctionLogfmt:
-		forEachLogfmtPair(line, selectField)
-		if blanked := blankInvalidCharacters(result); blanked == result || member != ListedField {
-			return blanked
-		}
-		return ""
+		return findLogfmtField(line, f.text, member)
 	case FunctionJSONPath:
 		result, _ = f.followPath(line)
 	case FunctionJSONPathError:
@@ -240,6 +259,9 @@ func (f *LineFunction) ListCaptures(line string) []string {
 
 // hasJSONError implements FunctionJSONError.
 func hasJSONError(line, requiredFields string) bool {
+	if requiredFields == StrictJSON {
+		return !json.Valid([]byte(line))
+	}
 	var missing []string
 	if requiredFields != "" {
 		missing = slices.AppendSeq(make([]string, 0, 8), strings.SplitSeq(requiredFields, ","))
@@ -255,31 +277,39 @@ func (f *LineFunction) isAddress(text string) bool {
 	return err == nil && !address.Less(f.first) && !f.last.Less(address)
 }
 
-// containsAddress tests each longest run of the characters of an address, also without the punctuation after it.
-// A run that continues a word or is no address is also tested from its first colon on, as in client:2001:db8::1.
+// containsAddress tests the candidates that Loki 3.5.8 was observed to test. Each is the whole run of address
+// characters from the first start of an address, so punctuation such as a final period invalidates it.
 func (f *LineFunction) containsAddress(line string) bool {
-	characters := "0123456789."
-	if !f.first.Is4() {
-		characters += "abcdefABCDEF:"
-	}
-	isMatch := func(run string) bool {
-		return len(run) >= len("::") && (f.isAddress(run) || f.isAddress(strings.TrimSuffix(run, ":")))
-	}
 	for start := 0; start < len(line); start++ {
-		end := start
-		for end < len(line) && strings.IndexByte(characters, line[end]) >= 0 {
-			end++
+		characters := findAddressCharacters(line[start:])
+		if characters == "" {
+			continue
 		}
-		run := strings.Trim(line[start:end], ".")
-		if isMatch(run) {
+		end := len(line) - len(strings.TrimLeft(line[start:], characters))
+		if f.isAddress(line[start:end]) {
 			return true
-		}
-		if _, rest, _ := strings.Cut(run, ":"); isMatch(rest) {
-			if _, err := netip.ParseAddr(strings.TrimSuffix(run, ":")); err != nil || start > 0 && line[start-1]|0x20 >= 'a' && line[start-1]|0x20 <= 'z' {
-				return true
-			}
 		}
 		start = end
 	}
 	return false
+}
+
+// findAddressCharacters returns the characters of the kind of address that text starts with, or an empty string.
+func findAddressCharacters(text string) string {
+	const ipv4Characters, ipv6Characters = "0123456789.", "0123456789abcdefABCDEF:."
+	hexCount := 0
+	for hexCount < min(len(text), 4) && isHexDigit(text[hexCount]) {
+		hexCount++
+	}
+	switch {
+	case len(text) >= 4 && hexCount > 0 && text[0] <= '9' && strings.Contains(text[1:4], "."):
+		return ipv4Characters
+	case len(text) >= 5 && text[hexCount] == ':' && (hexCount > 0 || text[1] == ':' && isHexDigit(text[2])):
+		return ipv6Characters
+	}
+	return ""
+}
+
+func isHexDigit(character byte) bool {
+	return character >= '0' && character <= '9' || character|0x20 >= 'a' && character|0x20 <= 'f'
 }

@@ -10,6 +10,7 @@ func FuzzLineFunction(f *testing.F) {
 	f.Add(`a[0]["b"]`, `{"a": [{"b": 1}]}`)
 	f.Add(`a.b`, `{"a": {"b" 1,}}`)
 	f.Add(`a`, `{"b": [NaN], "a": "c\'", "d": "tr`)
+	f.Add("a\nb[0].c", `{"b": [{"c": 1}}}[], "a": 1}`)
 	f.Add(`<a> - <_>`, "x - y")
 	f.Add(`(?P<a>x)|y`, "y")
 	f.Add(`::1/127`, "[::1]:80")
