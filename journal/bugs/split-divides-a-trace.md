@@ -16,6 +16,6 @@
 
 **Cost.** Two more passes over an oversized request. Its traces are spread over the parts, so each part can have all its resources. The keys depend on `ResolveTraceID`: a release that changes it must keep the old rule for them, or the retry of a partly stored request conflicts with its parts.
 
-**Still open.** A trace that exceeds a limit by itself is divided by index. With the veto after 250,000 unnamed logs, all of those were erased on real processes, and none with the veto first. The gateway of 0.4.0 discarded such a request whole. Storing its identities first needs the rules, which can change between two attempts (`TestSplitKeepsATraceBeyondTheLimitsInOnePart`, an expected failure).
+**A trace that exceeds a limit by itself** is divided by index. With the veto after 250,000 unnamed logs, all of those were erased on real processes, and none with the veto first. Each of its parts now carries [the evidence of the trace](../decisions/evidence-of-a-divided-trace.md), and that entry has the cost and what remains. `TestEachPartOfATraceHasTheVerdictOfTheWhole` and, on real processes, `TestPartsOfAnOversizedTraceGetTheVerdictOfTheWhole` replace the expected failure, which asked for one part.
 
 **Tests.** `TestSplitKeepsTheRecordsOfATraceInOnePart`, `TestSplitStoresNothingOfAnUndecodableRequest`, `FuzzSliceRecords`.

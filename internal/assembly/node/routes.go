@@ -38,7 +38,7 @@ func (n *node) newMux(ctx context.Context) (*api.Mux, *ingest.Service, error) {
 	}
 	ingestService, err := ingest.New(n.env, ingest.Config{
 		ClusterKey: n.agent.ClusterKey(), View: n.agent, Router: n.router, Transport: n.transport, CommitLinkTombstones: n.erasures.CommitLinkTombstones,
-		Meter: n.meter, Restorer: n.newRestorer(), FindLocalTarget: findLocalTarget,
+		Meter: n.meter, Restorer: n.newRestorer(), FindLocalTarget: findLocalTarget, GetTombstones: n.tombstones.View,
 		MustShedConnections: func() bool { return n.Config.MaxConnectionAge > 0 && n.agent.MustShedConnections() },
 	})
 	if err != nil {

@@ -38,6 +38,7 @@ import (
 	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/roles/traffic"
 	"github.com/torvik/tombline/internal/stores/idempotency"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 const (
@@ -63,6 +64,8 @@ type Config struct {
 	Transport  *transport.Transport
 	Meter      *traffic.Meter
 	Restorer   *recovery.Restorer
+	// GetTombstones returns the current tombstones and rules of this node.
+	GetTombstones func() *tombstone.View
 	// CommitLinkTombstones returns nil once no read can return a record that
 	// protocol.AppendResponse.PendingMarkers links, and otherwise status.Unavailable.
 	CommitLinkTombstones func(ctx context.Context, id cluster.PartitionID, markers string, witnessedSequence logpos.Sequence, sentAt time.Time) error
@@ -129,6 +132,7 @@ type submission struct {
 	// isSplittable lets a request beyond the limits be stored in parts. partID, unless nil, is the ID of such a part.
 	isSplittable bool
 	partID       *protocol.Digest
+	evidence     protocol.Evidence
 	// body is decompressed.
 	body []byte
 	// gzip, unless nil, is protocol.AppendRequest.Gzip.
@@ -254,6 +258,7 @@ func (s *Service) submit(ctx context.Context, memory *reservation, request submi
 		PayloadDigest: s.digester.digestPayload(request.signal, request.body),
 		Body:          request.body,
 		Gzip:          request.gzip,
+		Evidence:      request.evidence,
 
 		SendsRejectedRows: subject.TraceMatcherGate.IsOpen(s.config.View.Map().ClusterVersion),
 	}
@@ -297,7 +302,7 @@ func (s *Service) convertAndAppend(ctx context.Context, memory *reservation, req
 	if !forwarded.CanTravelAsGzip() {
 		forwarded.Gzip = nil
 	}
-	if err := memory.grow(parseExpansionFactor*(len(forwarded.Body)+forwarded.ScopeCopyBytes) + record.RowBytes*recordCount); err != nil {
+	if err := memory.grow(parseExpansionFactor*(len(forwarded.Body)+forwarded.ScopeCopyBytes+request.evidence.ByteCount) + record.RowBytes*(recordCount+len(request.evidence.Rows))); err != nil {
 		return nil, err
 	}
 	return s.appendRequest(ctx, memory, request.permit, forwarded, len(request.body))
@@ -322,7 +327,7 @@ func (s *Service) convertJSON(memory *reservation, request submission) ([]byte, 
 func (s *Service) appendRequest(ctx context.Context, memory *reservation, permit *admissionPermit, forwarded *protocol.AppendRequest, bodyBytes int) (*protocol.AppendResponse, error) {
 	startedAt := time.Now()
 	forwarded.HoldObserver = permit
-	response, err := s.callPartition(ctx, forwarded, bodyBytes+forwarded.ScopeCopyBytes, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
+	response, err := s.callPartition(ctx, forwarded, bodyBytes+forwarded.ScopeCopyBytes+forwarded.Evidence.ByteCount, func(id cluster.PartitionID, deadline time.Time) (*protocol.AppendResponse, error) {
 		forwarded.Partition = id
 		return s.forwarder.Append(ctx, forwarded, deadline)
 	})

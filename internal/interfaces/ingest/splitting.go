@@ -15,7 +15,8 @@ import (
 // A gateway has acknowledged its request, and would discard it on a 413. So the node halves such a request until
 // each part is within the limits. The ID of a part follows from the payload of the request and from its range of
 // record keys, so equal parts are distinct batches and a retry stores none twice. The keys keep a trace in one part:
-// an identity in a later part would be too late to veto a mention of an erased subject.
+// an identity in a later part would be too late to veto a mention of an erased subject. If the trace exceeds a limit by
+// itself, each of its parts carries its evidence (trace_evidence.go).
 //
 // The limit on subjects depends on the rules, so a retry could find that a range fits after its halves were stored.
 // Therefore an empty batch takes the ID of a range before its halves are sent, and makes any other use of it a conflict.
@@ -39,6 +40,8 @@ type requestSplitter struct {
 	total protocol.AppendResponse
 	// refusal is the error of the first record that exceeds a limit by itself.
 	refusal error
+	// evidence is not nil while the parts of one trace are stored.
+	evidence *protocol.Evidence
 }
 
 // submitInParts stores the records of request, which has failed with cause and has left the admission window.
@@ -65,7 +68,19 @@ func (r *requestSplitter) splitRange(ctx context.Context, id protocol.Digest, ke
 		r.refusal = cmp.Or(r.refusal, cause)
 		return nil
 	}
-	if _, err := r.submitPart(ctx, id, nil); err != nil {
+	if r.evidence == nil && bounds.HasOneTraceHash() {
+		defer r.memory.shrinkTo(r.memory.neededBytes)
+		evidence, err := r.selectEvidence(ctx, bounds)
+		if err != nil {
+			return err
+		}
+		r.evidence = &evidence
+		defer func() { r.evidence = nil }()
+	}
+	if _, err := r.submitPart(ctx, id, nil, r.evidence); status.Is(err, status.TooLarge) {
+		// A gateway would discard the request on a 413.
+		return status.Errorf(status.Unavailable, "the rules have changed while the request was split: %v", err)
+	} else if err != nil {
 		return err
 	}
 	lower, upper := bounds.Split()
@@ -82,7 +97,11 @@ func (r *requestSplitter) storeRange(ctx context.Context, keys otlp.KeyRange) er
 	if err != nil {
 		return err
 	}
-	response, err := r.submitPart(ctx, id, body)
+	response, err := r.submitPart(ctx, id, body, r.evidence)
+	if status.Is(err, status.TooLarge) && r.evidence != nil && otlp.CountRecords(r.request.signal, body) == 1 {
+		// The empty batch of the trace has logged the evidence, and one record links no other in its batch.
+		response, err = r.submitPart(ctx, id, body, nil)
+	}
 	if r.request.needsSplit(err) {
 		return r.splitRange(ctx, id, keys, err)
 	} else if err != nil {
@@ -99,8 +118,8 @@ func (r *requestSplitter) storeRange(ctx context.Context, keys otlp.KeyRange) er
 	return nil
 }
 
-// submitPart stores body under id. Each part waits for the admission window, so a long request delays no other sender.
-func (r *requestSplitter) submitPart(ctx context.Context, id protocol.Digest, body []byte) (*protocol.AppendResponse, error) {
+// submitPart stores body under id, with evidence unless that is nil. Each part waits for the admission window, so a long request delays no other sender.
+func (r *requestSplitter) submitPart(ctx context.Context, id protocol.Digest, body []byte, evidence *protocol.Evidence) (*protocol.AppendResponse, error) {
 	s, sentAt := r.service, time.Now()
 	permit, err := s.admission.enqueue(r.request.caller, 0)
 	if err != nil {
@@ -108,8 +127,12 @@ func (r *requestSplitter) submitPart(ctx context.Context, id protocol.Digest, bo
 	}
 	var response *protocol.AppendResponse
 	reservedBytes := r.memory.neededBytes
+	part := submission{caller: r.request.caller, signal: r.request.signal, partID: &id, body: body, permit: permit}
+	if evidence != nil {
+		part.evidence = *evidence
+	}
 	if err = s.admission.waitForWindow(ctx, permit, 0, len(body)); err == nil {
-		response, err = s.submit(ctx, r.memory, submission{caller: r.request.caller, signal: r.request.signal, partID: &id, body: body, permit: permit})
+		response, err = s.submit(ctx, r.memory, part)
 	}
 	s.admission.finish(permit, len(body), response != nil && !response.Replayed)
 	r.memory.shrinkTo(reservedBytes)

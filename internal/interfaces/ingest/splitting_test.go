@@ -142,14 +142,6 @@ func TestSplitKeepsTheRecordsOfATraceInOnePart(t *testing.T) {
 	}
 }
 
-func TestSplitKeepsATraceBeyondTheLimitsInOnePart(t *testing.T) {
-	var violation error
-	if countDividedTraces(t, record.Logs, 1) > 0 {
-		violation = errors.New("the trace is in several parts")
-	}
-	require.ExpectFailure(t, "a veto in a later part of an oversized trace is too late", violation)
-}
-
 func TestSplitStoresNothingOfAnUndecodableRequest(t *testing.T) {
 	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
 		f.reply = func(_ context.Context, request *protocol.AppendRequest) (*protocol.AppendResponse, error) {

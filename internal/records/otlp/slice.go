@@ -31,6 +31,9 @@ var AllKeys = KeyRange{Last: math.MaxUint64}
 
 func (r KeyRange) contains(key uint64) bool { return r.First <= key && key <= r.Last }
 
+// HasOneTraceHash reports whether the keys of r differ only in the index, so that Split can divide a trace.
+func (r KeyRange) HasOneTraceHash() bool { return r.First>>32 == r.Last>>32 }
+
 // Split divides r, which has at least two keys, at the highest bit in which they differ.
 // So the records of a trace stay together until r has no others.
 func (r KeyRange) Split() (lower, upper KeyRange) {

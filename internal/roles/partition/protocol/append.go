@@ -74,6 +74,14 @@ type AppendRequest struct {
 	Gzip []byte
 	// Rows, unless nil, replaces Body. A request from another node has it or Gzip.
 	Rows *EncodedRows
+	// Evidence goes with Body, and needs SendsRejectedRows. Neither digest covers it.
+	Evidence Evidence
+}
+
+// Evidence is records that another batch stores. The leader gets them as rejected rows, so they only link their traces.
+type Evidence struct {
+	Rows      []record.Row
+	ByteCount int
 }
 
 // EncodedRows is the body of a request between nodes. It travels in the
@@ -163,7 +171,7 @@ func (r *AppendRequest) GetBodyBytes() int {
 	if r.Gzip != nil {
 		return logentry.MeasureGzip(r.Gzip) + r.ScopeCopyBytes
 	}
-	return len(r.Body) + r.ScopeCopyBytes
+	return len(r.Body) + r.ScopeCopyBytes + r.Evidence.ByteCount
 }
 
 // CanTravelAsGzip reports whether r, whose Body is set, is small enough for Gzip. No replica can tell
@@ -181,5 +189,9 @@ func (r *AppendRequest) DecodeRows(dst *record.Batch) (otlp.ParseResult, error) 
 	dst.Rows = slices.Grow(dst.Rows[:0], int(min(r.RecordCount, otlp.MaxRowCount)))
 	// The rows would keep each buffer alive that growing leaves behind.
 	dst.Buffer = slices.Grow(dst.Buffer[:0], len(r.Body)+r.ScopeCopyBytes)
-	return otlp.ParseWithRejected(dst, r.Signal, r.Body)
+	parsed, err := otlp.ParseWithRejected(dst, r.Signal, r.Body)
+	if err == nil {
+		dst.Rows, parsed.RejectedRowCount = append(dst.Rows, r.Evidence.Rows...), parsed.RejectedRowCount+len(r.Evidence.Rows)
+	}
+	return parsed, err
 }
