@@ -109,7 +109,8 @@ func (d *decompressors) decompress(body *bodyBuffer, input []byte, encoding comp
 		case err == nil:
 			source = zlibStreams{compressed, decoder}
 		case errors.Is(err, zlib.ErrHeader): // Some senders mean a raw stream by "deflate".
-			source = flate.NewReader(bytes.NewReader(input))
+			compressed.Reset(input)
+			source = zlibStreams{compressed, flate.NewReader(compressed)}
 		default:
 			return err
 		}
@@ -117,7 +118,7 @@ func (d *decompressors) decompress(body *bodyBuffer, input []byte, encoding comp
 	return body.readAll(source, typicalRatio*len(input), limitBytes)
 }
 
-// zlibStreams reads concatenated streams. decoder alone would ignore all input after the first.
+// zlibStreams reads concatenated zlib or raw streams. decoder alone would ignore all input after the first.
 type zlibStreams struct {
 	compressed *bytes.Reader
 	decoder    io.Reader

@@ -66,31 +66,29 @@ func encodeLongZstd(data []byte) []byte {
 
 // encoders is keyed by a content encoding and, after a space, a variant of it.
 var encoders = map[string]func([]byte) []byte{
-	"identity":    bytes.Clone,
-	"gzip":        newEncoder(gzip.NewWriter),
-	"gzip halves": concatenate(newEncoder(gzip.NewWriter)),
-	"zlib":        newEncoder(zlib.NewWriter),
-	"deflate":     newEncoder(zlib.NewWriter),
-	"deflate raw": newEncoder(func(output io.Writer) *flate.Writer {
-		writer, _ := flate.NewWriter(output, flate.BestSpeed)
-		return writer
-	}),
-	"zstd":            newEncoder(newZstdWriter),
-	"zstd sized":      func(data []byte) []byte { return newZstdWriter(nil).EncodeAll(data, nil) },
-	"zstd halves":     concatenate(newEncoder(newZstdWriter)),
-	"snappy":          func(data []byte) []byte { return snappy.Encode(nil, data) },
-	"snappy framed":   newEncoder(snappy.NewBufferedWriter),
-	"x-snappy-framed": newEncoder(snappy.NewBufferedWriter),
-	"lz4":             newEncoder(lz4.NewWriter),
-	"gzip flushed":    newFlushingEncoder(gzip.NewWriter),
-	"zlib flushed":    newFlushingEncoder(zlib.NewWriter),
-	"zlib halves":     concatenate(newEncoder(zlib.NewWriter)),
-	"zstd flushed":    newFlushingEncoder(newZstdWriter),
-	"zstd long":       encodeLongZstd,
-	"snappy flushed":  newFlushingEncoder(snappy.NewBufferedWriter),
-	"snappy halves":   concatenate(newEncoder(snappy.NewBufferedWriter)),
-	"lz4 flushed":     newFlushingEncoder(lz4.NewWriter),
-	"lz4 halves":      concatenate(newEncoder(lz4.NewWriter)),
+	"identity":           bytes.Clone,
+	"gzip":               newEncoder(gzip.NewWriter),
+	"gzip halves":        concatenate(newEncoder(gzip.NewWriter)),
+	"zlib":               newEncoder(zlib.NewWriter),
+	"deflate":            newEncoder(zlib.NewWriter),
+	"deflate raw":        newEncoder(newRawDeflateWriter),
+	"zstd":               newEncoder(newZstdWriter),
+	"zstd sized":         func(data []byte) []byte { return newZstdWriter(nil).EncodeAll(data, nil) },
+	"zstd halves":        concatenate(newEncoder(newZstdWriter)),
+	"snappy":             func(data []byte) []byte { return snappy.Encode(nil, data) },
+	"snappy framed":      newEncoder(snappy.NewBufferedWriter),
+	"x-snappy-framed":    newEncoder(snappy.NewBufferedWriter),
+	"lz4":                newEncoder(lz4.NewWriter),
+	"gzip flushed":       newFlushingEncoder(gzip.NewWriter),
+	"zlib flushed":       newFlushingEncoder(zlib.NewWriter),
+	"zlib halves":        concatenate(newEncoder(zlib.NewWriter)),
+	"deflate raw halves": concatenate(newEncoder(newRawDeflateWriter)),
+	"zstd flushed":       newFlushingEncoder(newZstdWriter),
+	"zstd long":          encodeLongZstd,
+	"snappy flushed":     newFlushingEncoder(snappy.NewBufferedWriter),
+	"snappy halves":      concatenate(newEncoder(snappy.NewBufferedWriter)),
+	"lz4 flushed":        newFlushingEncoder(lz4.NewWriter),
+	"lz4 halves":         concatenate(newEncoder(lz4.NewWriter)),
 }
 
 func getEncodingName(variant string) string {
@@ -180,4 +178,9 @@ func FuzzReadBody(f *testing.F) {
 			t.Errorf("%d bytes are still reserved, expected 0", usedBytes)
 		}
 	})
+}
+
+func newRawDeflateWriter(output io.Writer) *flate.Writer {
+	writer, _ := flate.NewWriter(output, flate.BestSpeed)
+	return writer
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"slices"
+	"strings"
 
 	"github.com/torvik/tombline/internal/records/wire"
 )
@@ -58,11 +59,19 @@ func decodeIDText(buffer []byte, kind wire.Kind, text []byte) []byte {
 	if id, err := hex.AppendDecode(buffer, digits); err == nil {
 		return padID(kind, id)
 	}
-	// Without its padding, a word such as "unavailable" would be 8 bytes.
-	if id, isValid := decodeBase64(text); isValid && (len(id) == traceIDBytes || bytes.HasSuffix(text, []byte("="))) {
+	// Without its padding, a word such as "unavailable" would be 8 bytes, and a phrase of 22 characters 16.
+	if id, isValid := decodeBase64(text); isValid && (bytes.HasSuffix(text, []byte("=")) || len(id) == traceIDBytes && isEncoderOutput(text)) {
 		return padID(kind, id)
 	}
 	return nil
+}
+
+// isEncoderOutput reports whether text, 16 bytes in base64 without padding, is an ID instead of words.
+// An encoder leaves the last 4 bits zero. One ID in 40,000 is a phrase, but nearly all of those mix the letter cases.
+func isEncoderOutput(text []byte) bool {
+	rest := text[1:]
+	return strings.IndexByte("AQgw", text[len(text)-1]) >= 0 &&
+		(!isPhrase(text) || !mayContainWordTrace(text) && !bytes.Equal(rest, bytes.ToLower(rest)) && !bytes.Equal(rest, bytes.ToUpper(rest)))
 }
 
 // padID returns id if it has the length of kind, or nil. Zeros precede a trace ID of 64 bits, as in the propagators for Zipkin and Jaeger.
@@ -76,10 +85,10 @@ func padID(kind wire.Kind, id []byte) []byte {
 	return nil
 }
 
-// isPlaceholderID reports whether id identifies nothing: it has only zeros, or is a short text without another digit, such as "none".
+// isPlaceholderID reports whether id identifies nothing: it has only zeros, or is a phrase, or a short text without another digit, such as "none".
 func isPlaceholderID(id []byte) bool {
 	const maxWordBytes = len("${traceId}")
-	return len(bytes.Trim(id, "\x000-")) == 0 || len(id) <= maxWordBytes &&
+	return len(bytes.Trim(id, "\x000-")) == 0 || isPhrase(id) || len(id) <= maxWordBytes &&
 		!slices.ContainsFunc(id, func(character byte) bool {
 			return character < ' ' || character > '~' || '1' <= character && character <= '9'
 		})

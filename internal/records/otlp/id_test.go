@@ -55,3 +55,21 @@ func TestTraceIDInAnotherFormIsConvertedOrRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestLongPlaceholderInTheFieldIsNoTrace(t *testing.T) {
+	for _, text := range []string{"no-active-span-context", "trace-context-is-wrong", "TraceIdNotavailableyet", "unknown-trace-id", "trace not available", "No-active-span-pending"} {
+		jsonRows, _ := parseJSON(t, record.Logs, wrapLog(fmt.Sprintf(`{"traceId":%q}`, text)))
+		expectResolvedTraceID(t, "JSON "+text, jsonRows, absentTraceID)
+		rows, _ := parseRows(t, record.Logs, encodeRequest(nil, nil, slices.Concat(encodeFixed(1, 5), encodeString(9, text))))
+		expectResolvedTraceID(t, "protobuf "+text, rows, absentTraceID)
+	}
+}
+
+func TestBase64WithFewCapitalsIsATrace(t *testing.T) {
+	const text = "kqzXvbn-mwrtPyuiolkjhg"
+	id, _ := base64.RawURLEncoding.DecodeString(text)
+	for _, fields := range []string{`"traceId":"` + text + `"`, `"attributes":[{"key":"trace_id","value":{"stringValue":"` + text + `"}}]`} {
+		rows, _ := parseJSON(t, record.Logs, wrapLog("{"+fields+"}"))
+		expectResolvedTraceID(t, fields, rows, hex.EncodeToString(id))
+	}
+}

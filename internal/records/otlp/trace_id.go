@@ -2,7 +2,6 @@ package otlp
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"strings"
@@ -115,12 +114,10 @@ func isTraceIDKey(key []byte) bool {
 // decodeTraceIDValue returns the ID that a string or bytes with content stand for, or zeros.
 func decodeTraceIDValue(kind record.ValueKind, content []byte) (traceID [traceIDBytes]byte) {
 	var buffer [traceIDBytes]byte
-	switch {
-	case kind == record.BytesValue:
+	switch kind {
+	case record.BytesValue:
 		copy(traceID[:], decodeIDBytes(wire.KindTraceID, content))
-	// A phrase of 22 characters is also valid base64. An encoder leaves the last 4 bits zero, so it ends in one of four letters.
-	case kind == record.StringValue && (len(content) != base64.RawStdEncoding.EncodedLen(traceIDBytes) ||
-		!isPhrase(content) && strings.IndexByte("AQgw", content[len(content)-1]) >= 0):
+	case record.StringValue:
 		if copy(traceID[:], decodeIDText(buffer[:0], wire.KindTraceID, content)) == 0 {
 			return decodeHexNumber(content)
 		}
