@@ -12,7 +12,7 @@
 
 The limit applies only below the reserve, and is at most 16 MiB, so that a controller can measure its deposits by reading them. That needs no counter in the replicated state, and survives restarts and elections. The size on disk would be the wrong measure, because it stays high after a deletion until a compaction.
 
-Transfers, segment builds, rounds and the scan of the upgrade never wait: they free space, or the backlog waits for them. Their deposits are outside the limit.
+[Segment builds](../bugs/deposits-fill-a-critical-disk.md) leave their removals to a sweep while the limit applies. Transfers, rounds and the scan of the upgrade never wait: they free space, or the backlog waits for them. Their deposits are outside the limit.
 
 | Other writes | Rule |
 |---|---|

@@ -26,6 +26,8 @@ const (
 	// A backfill leaves this share of the reserve free. Derived links may use as much, at most maxLinkBacklogBytes.
 	smallShareDivisor   = 16
 	maxLinkBacklogBytes = 16 << 20
+	// The deposits of all spills take several times that in the control log and database, so a critical disk has this limit.
+	maxCriticalLinkBacklogBytes = 256 << 10
 )
 
 // ComputeSpareBytes returns what a disk can take before it is nearly full. freeBytes and capacityBytes exclude the reserve.
@@ -97,6 +99,9 @@ func (m *Monitor) CanBackfill(sizeBytes int64) bool {
 func (m *Monitor) GetLinkBacklogLimit() int64 {
 	if !m.IsLow() {
 		return math.MaxInt64
+	}
+	if m.IsCritical() {
+		return min(m.ReserveBytes()/smallShareDivisor, maxCriticalLinkBacklogBytes)
 	}
 	return min(m.ReserveBytes()/smallShareDivisor, maxLinkBacklogBytes)
 }

@@ -2,6 +2,7 @@ package derivedlink
 
 import (
 	"errors"
+	"math"
 	"sync/atomic"
 )
 
@@ -26,6 +27,11 @@ func (b *Backlog) CheckSpace() error {
 		return ErrBacklogFull
 	}
 	return nil
+}
+
+// IsLimited reports whether CheckSpace can fail.
+func (b *Backlog) IsLimited() bool {
+	return b.GetLimitBytes != nil && b.GetLimitBytes() < math.MaxInt64
 }
 
 // chargeLocked adds sizeBytes to group and to the Backlog.

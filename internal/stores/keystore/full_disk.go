@@ -97,3 +97,6 @@ func (f retryingFile) Write(data []byte) (writtenBytes int, err error) {
 	})
 	return writtenBytes, err
 }
+
+// Preallocate does nothing. Pebble would allocate more than a memtable for each of its five logs, however few bytes they hold.
+func (retryingFile) Preallocate(_, _ int64) error { return nil }

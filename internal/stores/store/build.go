@@ -30,6 +30,10 @@ func (c *Chain) buildPendingFile(ctx context.Context, builder *build.Builder, of
 				return nil, err
 			}
 		}
+		if s.partition != nil && s.manager.linkBacklog.IsLimited() {
+			// A build cannot wait for space for its derived links, so it leaves the later erasures to a sweep, which can.
+			view = view.Truncate(max(stamp.Sequence, minWatermark.Sequence, view.Stamp().Rules, view.ExpiredLinkSequence()))
+		}
 		if result = view.Stamp(); stamp.Rules >= result.Rules {
 			result = result.Max(stamp)
 		}

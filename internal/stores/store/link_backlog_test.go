@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
@@ -75,6 +76,36 @@ func TestBackfillWaitsForSpace(t *testing.T) {
 	}
 }
 
+func TestBuildLeavesRemovalsToTheSweepWhileDerivedLinksAreLimited(t *testing.T) {
+	var limitBytes atomic.Int64
+	limitBytes.Store(-1)
+	committed := new(recordingLinkLedger)
+	runWithStore(t, Config{Links: committed, GetLinkBacklogLimit: limitBytes.Load}, Options{Spill: true}, func(t *testing.T, f *fixture) {
+		spans, _ := f.ledger.listTraceRows(1)
+		f.ledger.erase(f.ledger.digestSubject("user.id", "rider-1"))
+		requireState := func(sequence logpos.Sequence, spanCount, linkCount int) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			storedCount, _ := f.countStoredRows(f.set.directory.Path)
+			if acknowledged := f.Acknowledge(watermark.Unbounded); acknowledged.Sequence != sequence || storedCount != spanCount || len(committed.listTraces()) != linkCount {
+				t.Fatalf("the store acknowledges %v with %d spans and %d links, expected sequence %d, %d and %d", acknowledged, storedCount, len(committed.listTraces()), sequence, spanCount, linkCount)
+			}
+		}
+		require.NoError(t, buildRows(f.Store, spans, 1, watermark.Stamp{}))
+		requireState(0, len(spans), 0)
+		limitBytes.Store(1 << 20)
+		requireState(1, len(spans)-2, 2)
+
+		// The store has acknowledged the erasure, so its rows must not reach the disk (I7).
+		limitBytes.Store(-1)
+		spans, _ = f.ledger.listTraceRows(2)
+		require.NoError(t, buildRows(f.Store, spans, 2, watermark.Stamp{}))
+		if storedCount, _ := f.countStoredRows(f.set.directory.Path); storedCount != 2*(len(spans)-2) {
+			t.Errorf("the store has %d spans, expected %d", storedCount, 2*(len(spans)-2))
+		}
+	})
+}
+
 func TestTransferKeepsTheLimitOfDerivedLinks(t *testing.T) {
 	var violation error
 	var limitBytes atomic.Int64
@@ -91,5 +122,5 @@ func TestTransferKeepsTheLimitOfDerivedLinks(t *testing.T) {
 		limitBytes.Store(0)
 		violation = f.set.manager.linkBacklog.CheckSpace()
 	})
-	require.ExpectFailure(t, "builds and transfers of a spill derive links beyond the limit", violation)
+	require.ExpectFailure(t, "a transfer to a storage node that has restarted derives links beyond the limit", violation)
 }

@@ -85,7 +85,8 @@ func (s *Store) Status() Status {
 // Build appends the rows of builder as the segment of offsets, durably on return.
 // offsets.After must equal Through, else the error is status.OutOfRange. The rows
 // are filtered, and their Subjects computed, at least to stamp; Build drops those
-// that the tombstone set matches now. arrival is the newest arrival time of a row,
+// that the tombstone set matches now, or while derived links are limited those that
+// the minimum watermark requires. arrival is the newest arrival time of a row,
 // and arrivalSpan the time since the oldest. builder may be nil, and keeps its rows.
 func (s *Store) Build(ctx context.Context, builder *build.Builder, offsets Range, stamp watermark.Stamp, arrival time.Time, arrivalSpan time.Duration) error {
 	if err := s.checkAppend(offsets); err != nil {
