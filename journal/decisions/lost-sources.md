@@ -91,7 +91,7 @@ The same check on four cores of a machine at a load of 55 to 105, one run each:
 | Restarts | 48 | 8 | 0 |
 | Restarts, with [substitutes for stuck builds](../bugs/stuck-build-without-a-second-node.md) | 38 | 7 | 1 |
 
-The two results with restarts are within the earlier spread. Nearly as many rounds commit as without restarts, and each takes about half the rows. So the two next steps above would save at most one round of eight, and would not by themselves close the gap to the control. Neither was built: a restarted node needs a second `prepare` within a round, under a stamp that it may have passed. No change was tried, and the issue stays open. `TestRoundCommitsAfterBothReplicasOfAPartitionRestart` is the expected failure for the loss of both replicas.
+The two results with restarts are within the earlier spread. Nearly as many rounds commit as without restarts, and each takes about half the rows. So the two next steps above would save at most one round of eight, and would not by themselves close the gap to the control. Neither was built: a restarted node needs a second `prepare` within a round, under a stamp that it may have passed. A round that loses both replicas now [commits without owners](../bugs/round-lost-both-replicas.md). `TestRoundTakesTheRowsOfASourceThatRestarts` is the expected failure for the rest.
 
 ## Among 400 storage nodes
 

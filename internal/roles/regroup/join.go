@@ -178,10 +178,13 @@ func (t *task) joinTraces(request *joinRequest) (*joinResult, error) {
 	pacer = t.startPacer()
 	defer pacer.stop()
 	j.countLaterMentions(pacer.yieldIfDue)
-	result := &joinResult{HasOmittedOwners: j.table.addLateMarkers(t.Round, t.omitsOwnersOf, pacer.yieldIfDue)}
+	omitsOwners := func(trace *traceState, owners []record.Owner) bool {
+		return request.LacksPartition || t.omitsOwnersOf(trace, owners)
+	}
+	result := &joinResult{HasOmittedOwners: j.table.addLateMarkers(t.Round, omitsOwners, pacer.yieldIfDue)}
 	output := &joinOutput{ownerLists: make([][]byte, len(t.Sources))}
 	for index := range output.ownerLists {
-		output.ownerLists[index] = j.encodeOwners(&j.inputs[index], t.omitsOwnersOf, pacer.yieldIfDue)
+		output.ownerLists[index] = j.encodeOwners(&j.inputs[index], omitsOwners, pacer.yieldIfDue)
 	}
 	output.linkRows = encodeLinkRows(j.table, digests, t.Round, t.OldestArrival, pacer.yieldIfDue)
 	t.setJoinOutput(joinKey{request.LinkShard, t.host.localID}, output)

@@ -6,7 +6,7 @@
 // Invariants (I12, I13):
 //   - A round commits only if its builds have read as many rows as the sources in the commit have
 //     split, and each join as many traces and link rows as the scans have sent to it.
-//   - Each join reads the link rows of every partition, from its source or from another replica.
+//   - Each join that gives owners reads the link rows of every partition, from its source or from another replica.
 //   - The sources and the joins of a round are final before its first build, so every
 //     run of one shard and round has the same rows, whichever node builds it.
 //   - The join of a row sees every link row that was acknowledged before that row was sent.
@@ -188,6 +188,8 @@ type joinInputs struct {
 	// LinkScans has the node with the link scan of each partition of ReplacedSources.
 	ReplacedSources []cluster.NodeID                       `json:"replaced_sources,omitempty"`
 	LinkScans       map[cluster.PartitionID]cluster.NodeID `json:"link_scans,omitempty"`
+	// LacksPartition is set once every replica of a partition is lost. The join then gives no owners, as with prepareRequest.OmitsOwners, and has no LinkScans.
+	LacksPartition bool `json:"lacks_partition,omitzero" gate:"regroup.lacks_partition"`
 }
 
 type joinRequest struct {

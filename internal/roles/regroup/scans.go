@@ -8,8 +8,11 @@ import (
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/stores/store"
 )
+
+var lacksPartitionGate = version.NewGate("regroup.lacks_partition", 3)
 
 // scanSet is the inputs of the joins of a round. Those need the link rows of every partition, because any may hold
 // the ninth value of a trace. A source that is lost or late is therefore replaced by link scans on the other replicas.
@@ -52,9 +55,30 @@ func (r *round) listPartitions(source cluster.NodeID) (partitions []cluster.Part
 func (s *scanSet) replaceSourceLocked(source cluster.NodeID, nodes []cluster.NodeID) {
 	s.driver.countEvent("source_replaced")
 	s.inputs.ReplacedSources = append(s.inputs.ReplacedSources, source)
-	for index, partition := range s.listPartitions(source) {
-		s.inputs.LinkScans[partition] = nodes[index]
+	if !s.inputs.LacksPartition {
+		for index, partition := range s.listPartitions(source) {
+			s.inputs.LinkScans[partition] = nodes[index]
+		}
 	}
+}
+
+// omitLostPartitionLocked follows a failure of scanLinks for partitions. It sets joinInputs.LacksPartition
+// if every replica of one of them is lost, and returns that field.
+func (s *scanSet) omitLostPartitionLocked(ctx context.Context, partitions []cluster.PartitionID) bool {
+	if s.inputs.LacksPartition || !lacksPartitionGate.IsOpen(s.driver.Transport.ClusterVersion()) {
+		return s.inputs.LacksPartition
+	}
+	isLost := func(partition cluster.PartitionID) bool {
+		return s.isLost(s.sources[partition]) && !slices.ContainsFunc(s.alternatives[partition], func(node cluster.NodeID) bool { return !s.isLost(node) })
+	}
+	ctx, cancel := context.WithTimeout(ctx, lossNoticeDelay)
+	defer cancel()
+	if s.changed.WaitUntil(ctx, func() bool { return slices.ContainsFunc(partitions, isLost) }) == nil {
+		s.driver.countEvent("owners_omitted")
+		s.inputs.LacksPartition = true
+		clear(s.inputs.LinkScans)
+	}
+	return s.inputs.LacksPartition
 }
 
 // scanSources returns once each source has scanned its ranges, or the other replicas their link rows.
@@ -108,11 +132,12 @@ func (s *scanSet) scanSource(ctx context.Context, source cluster.NodeID, lateSig
 		return err
 	}
 	close(hasFailed)
-	if replaceErr := <-replaced; replaceErr != nil {
-		return fmt.Errorf("%w, and its link scans: %v", err, replaceErr) //nolint:errorlint // The source is the suspect.
-	}
+	replaceErr := <-replaced
 	s.inputsLock.AcquireUninterruptibly()
 	defer s.inputsLock.Release()
+	if replaceErr != nil && !s.omitLostPartitionLocked(ctx, s.listPartitions(source)) {
+		return fmt.Errorf("%w, and its link scans: %v", err, replaceErr) //nolint:errorlint // The source is the suspect.
+	}
 	if s.replaceSourceLocked(source, nodes); !s.hasFailed(source) {
 		s.lateSources = append(s.lateSources, source)
 	}
@@ -129,14 +154,14 @@ func (s *scanSet) updateInputs(ctx context.Context) (joinInputs, error) {
 		}
 	}
 	partitions := slices.DeleteFunc(slices.Collect(maps.Keys(s.inputs.LinkScans)), func(partition cluster.PartitionID) bool { return !s.isLost(s.inputs.LinkScans[partition]) })
-	nodes, err := s.scanLinks(ctx, partitions)
-	if err != nil {
+	if nodes, err := s.scanLinks(ctx, partitions); err == nil {
+		for index, partition := range partitions {
+			s.inputs.LinkScans[partition] = nodes[index]
+		}
+	} else if !s.omitLostPartitionLocked(ctx, partitions) {
 		return joinInputs{}, err
 	}
-	for index, partition := range partitions {
-		s.inputs.LinkScans[partition] = nodes[index]
-	}
-	return joinInputs{slices.Clone(s.inputs.ReplacedSources), maps.Clone(s.inputs.LinkScans)}, nil
+	return joinInputs{slices.Clone(s.inputs.ReplacedSources), maps.Clone(s.inputs.LinkScans), s.inputs.LacksPartition}, nil
 }
 
 // isRead reports whether a join with inputs reads a scan of node.
