@@ -29,4 +29,4 @@ In the last three, a file held the disks critical, so the link tombstones waited
 
 **Cost.** Below the reserve, the newest segment is swept instead of built without the erased rows. The cost of the missing preallocation was not measured for the databases; for the partition log, [it made no difference](../measurements/ack-tail.md).
 
-**Open.** A storage replica asks only for the erasures that precede a segment, so a transfer usually derives no link. But a store that opens takes the head of the tombstones as its minimum watermark, because it may have acknowledged that before. The spill must then scrub each segment first, and deposits 100 to 400 bytes a trace in these runs. The transfer cannot wait: on a critical disk, the link tombstones wait for the space that it frees. A lower minimum after a start needs proof that no leader of the controllers still counts an earlier acknowledgement. That changes I7, and was not built. `TestTransferKeepsTheLimitOfDerivedLinks` is the expected failure.
+**Open.** A storage replica asks only for the erasures that precede a segment, so a transfer usually derives no link. But a store that opens takes the head of the tombstones as its minimum watermark, because it may have acknowledged that before. The spill must then scrub each segment first, and deposits up to about 250 bytes a trace in these runs. The transfer cannot wait: on a critical disk, the link tombstones wait for the space that it frees. A lower minimum after a start needs proof that no leader of the controllers still counts an earlier acknowledgement. That changes I7, and was not built. `TestTransferKeepsTheLimitOfDerivedLinks` is the expected failure.
