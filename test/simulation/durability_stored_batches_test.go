@@ -388,7 +388,6 @@ func eraseDuringReturnOfLog(i simulator.Injector) {
 
 func init() {
 	knownIssues["lost-storage-beside-a-replaced-log"] = "a replaced log replica is destroyed with the last copy of its batches"
-	knownIssues["retry-before-the-return-of-a-log"] = "the retry of a batch with drops keeps a log from returning its records with a trace"
 	for name, run := range map[string]func(simulator.Injector){
 		"retry-before-the-return-of-a-log":   func(i simulator.Injector) { retryBeforeReturnOfLog(i, true) },
 		"delayed-return-of-a-log":            func(i simulator.Injector) { retryBeforeReturnOfLog(i, false) },

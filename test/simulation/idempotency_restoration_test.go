@@ -132,6 +132,40 @@ func retryPartlyLostResentBatch(i simulator.Injector) {
 	requireCount(i, newLargeBatchCount(), largeBatchRowCount)
 }
 
+// newOtherRiderRows returns the large batch of another rider in the trace of sendNamingRecord, and a record of linkedSelection with linkedText.
+func newOtherRiderRows(i simulator.Injector, linkedText string) []record.Row {
+	random, rows := i.NewInjector(200).Random, make([]record.Row, largeBatchRowCount)
+	for index := range rows {
+		text := fmt.Append(nil, largeBatchText, " ", linkedSubject.Key, "=other-4711 ")
+		for len(text) < 1024 {
+			text = append(text, byte('A'+random.IntN(26)))
+		}
+		rows[index] = record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, 3}, Time: 1, Body: protowire.AppendBytes([]byte{0x0a}, text)}
+	}
+	return append(rows, record.Row{Signal: record.Logs, TraceID: rows[0].TraceID, Time: uint64(linkedRecordTime.UnixNano()), Body: protowire.AppendString([]byte{0x0a}, linkedText)})
+}
+
+// retryInSharedTrace is retryBesideErasedRider for a trace that has become shared after a round has stored its owners.
+func retryInSharedTrace(i simulator.Injector) {
+	rows, linkedCount := newOtherRiderRows(i, "started"), client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}}
+	sendNamingRecord(i)
+	deliverLogsWithID(i, "other-rider", rows)
+	i.Sleep(20 * time.Second)
+	job := make([]record.Row, 9)
+	for index := range job {
+		job[index] = record.Row{Signal: record.Logs, TraceID: rows[0].TraceID, Time: 2, Body: protowire.AppendString([]byte{0x0a}, fmt.Sprint(linkedSubject.Key, "=", 5550000+index))}
+	}
+	deliverLogsWithID(i, "job", job)
+	i.Sleep(10 * time.Second)
+	waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(linkedSubject))
+	requireCount(i, linkedCount, 0)
+	declarePagesLost(i, datadir.Shards, 50)
+	deliverLogsWithID(i, "other-rider", rows)
+	i.Sleep(6 * time.Second)
+	requireCount(i, linkedCount, 0)
+	requireCount(i, newLargeBatchCount(), largeBatchRowCount)
+}
+
 // retryBesideErasedRider repeats a partly lost batch whose records name another rider, in the trace of an erased one.
 // The erasure has removed its last record, which a later rule would keep.
 func retryBesideErasedRider(i simulator.Injector) {
@@ -143,15 +177,7 @@ func retryBesideErasedRider(i simulator.Injector) {
 		})
 	}
 	addRules(client.Rules{Keys: []client.KeyRule{{Key: driverKey}}})
-	random, rows := i.NewInjector(200).Random, make([]record.Row, largeBatchRowCount)
-	for index := range rows {
-		text := fmt.Append(nil, largeBatchText, " ", linkedSubject.Key, "=other-4711 ")
-		for len(text) < 1024 {
-			text = append(text, byte('A'+random.IntN(26)))
-		}
-		rows[index] = record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, 3}, Time: 1, Body: protowire.AppendBytes([]byte{0x0a}, text)}
-	}
-	rows = append(rows, record.Row{Signal: record.Logs, TraceID: rows[0].TraceID, Time: uint64(linkedRecordTime.UnixNano()), Body: protowire.AppendString([]byte{0x0a}, driverKey+"=d-4711")})
+	rows := newOtherRiderRows(i, driverKey+"=d-4711")
 	sendNamingRecord(i)
 	deliverLogsWithID(i, "other-rider", rows)
 	i.Sleep(10 * time.Second)
@@ -206,6 +232,7 @@ func init() {
 		})
 	}
 	addScenario("retry-beside-an-erased-rider", 0, config.Default().LinkHorizon, retryBesideErasedRider)
+	addScenario("retry-in-a-shared-trace", time.Second, config.Default().LinkHorizon, retryInSharedTrace)
 	knownIssues["retry-of-a-partly-lost-old-trace"] = "the retry of an old lost batch omits its records with a trace"
 	addScenario("retry-of-a-partly-lost-old-trace", time.Second, 15*time.Second, func(i simulator.Injector) {
 		batch := retryPartlyLostBatch(i, datadir.Shards, time.Minute)

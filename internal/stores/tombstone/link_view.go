@@ -84,16 +84,21 @@ func (v *View) FindLinks(trace record.TraceDigest) ([]Link, error) {
 
 // FindOwnerLinks is FindLinks that also has every tombstone of one of owners.
 func (v *View) FindOwnerLinks(trace record.TraceDigest, owners []record.Owner) ([]Link, error) {
-	return v.findLinks(trace.Hash(), func() record.TraceDigest { return trace }, owners)
+	return v.findLinks(trace.Hash(), func() record.TraceDigest { return trace }, owners, false)
+}
+
+// findAllLinks is FindLinks without its limit for a shared trace.
+func (v *View) findAllLinks(trace record.TraceDigest) ([]Link, error) {
+	return v.findLinks(trace.Hash(), func() record.TraceDigest { return trace }, nil, true)
 }
 
 // findTraceLinks is FindLinks for the trace with traceID and hash.
 func (v *View) findTraceLinks(traceID *[16]byte, hash uint64) ([]Link, error) {
-	return v.findLinks(hash, func() record.TraceDigest { return v.set.digester.DigestTrace(traceID) }, nil)
+	return v.findLinks(hash, func() record.TraceDigest { return v.set.digester.DigestTrace(traceID) }, nil, false)
 }
 
 // findLinks calls getDigest only if a table or a filter has a candidate for hash.
-func (v *View) findLinks(hash uint64, getDigest func() record.TraceDigest, owners []record.Owner) ([]Link, error) {
+func (v *View) findLinks(hash uint64, getDigest func() record.TraceDigest, owners []record.Owner, needsAll bool) ([]Link, error) {
 	state := v.set.links.state.Load()
 	if !state.mayContain(computeSlotKey(hash)) {
 		return nil, nil
@@ -116,7 +121,7 @@ func (v *View) findLinks(hash uint64, getDigest func() record.TraceDigest, owner
 	}
 	end := countLinksThrough(cached.links, v.stamp.Sequence)
 	start := countLinksThrough(cached.links[:end], state.expiredThrough)
-	if cached.index == nil {
+	if cached.index == nil || needsAll {
 		return cached.links[start:end], nil
 	}
 	return cached.index.selectLinks(cached.links, start, end, owners), nil

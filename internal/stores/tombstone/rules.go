@@ -3,6 +3,7 @@ package tombstone
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
@@ -20,6 +21,8 @@ type ruleVersions struct {
 	// legacyReader caches the result of getLegacyReader.
 	legacyReader     *subject.LegacyReader
 	legacyReaderOnce sync.Once
+	// firstErasure caches the result of View.findFirstErasure, once there is a tombstone.
+	firstErasure atomic.Uint64
 }
 
 // compileRules takes the default rules as version 0, then every rule change of a prefix of the ledger.

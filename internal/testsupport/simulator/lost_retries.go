@@ -10,6 +10,17 @@ import (
 	"github.com/torvik/tombline/internal/loadtools/verify"
 )
 
+// isLinkable reports whether record id has a trace, and no rider whom every version of the rules reads as an identity.
+// No erasure removes another record for its trace, so no retry or log may leave it out.
+func isLinkable(history *verify.History, id verify.RecordID) bool {
+	return getContext(history, id).Trace != 0 && (!hasRiderUnderKey(history, id) || history.MayUseAddedAlias(id))
+}
+
+func hasRiderUnderKey(history *verify.History, id verify.RecordID) bool {
+	relations := getContext(history, id)
+	return history.Batches[int(id)/recordIDsPerBatch].Subjects[int(id)%recordIDsPerBatch] >= 0 && !relations.IsKeyless && !relations.IsMention
+}
+
 // findPossiblyLinkedRecords returns a function that reports whether an erasure can have removed a record that the current rules keep.
 func findPossiblyLinkedRecords(history *verify.History, outcomes map[verify.RecordID]verify.Outcome) func(verify.RecordID) bool {
 	isShared, hasErasedRecord := listSharedTraces(history), map[int]bool{}
@@ -20,7 +31,7 @@ func findPossiblyLinkedRecords(history *verify.History, outcomes map[verify.Reco
 	return func(id verify.RecordID) bool {
 		// The rule that keeps a record may have followed the erasure.
 		relations := getContext(history, id)
-		return hasErasedRecord[relations.Trace] && (isShared[relations.Trace] || relations.HasDriver || history.MayUseAddedAlias(id))
+		return hasErasedRecord[relations.Trace] && (isShared[relations.Trace] || relations.HasDriver || hasRiderUnderKey(history, id) && history.MayUseAddedAlias(id))
 	}
 }
 
@@ -60,7 +71,7 @@ func (l lossList) exemptOmittedRecords(history *verify.History, recoveredAt veri
 		mayLackLinks := retry.End-sentAt[retry.Batch]+time.Second >= history.LinkHorizon/12
 		batch := &history.Batches[retry.Batch]
 		for ordinal := range batch.Subjects {
-			if id := verify.RecordID(retry.Batch*recordIDsPerBatch + ordinal); getContext(history, id).Trace != 0 && (mayLackLinks || mayBeLinked(id)) {
+			if id := verify.RecordID(retry.Batch*recordIDsPerBatch + ordinal); isLinkable(history, id) && (mayLackLinks || mayBeLinked(id)) {
 				batch.OmissibleOrdinals = append(batch.OmissibleOrdinals, ordinal)
 			}
 		}
@@ -97,7 +108,7 @@ func (l lossList) exemptUnreturnedRecords(history *verify.History, recoveredAt v
 		for ordinal := range batch.Subjects {
 			id := verify.RecordID(batchIndex*recordIDsPerBatch + ordinal)
 			selected := l.selectRecord(id, answer.Position)
-			if getContext(history, id).Trace != 0 && slices.ContainsFunc(l.Recoveries, func(recovery client.Recovery) bool {
+			if isLinkable(history, id) && slices.ContainsFunc(l.Recoveries, func(recovery client.Recovery) bool {
 				readable := selected.readable[getRecoveryKey(recovery)]
 				return !readable.storage.positions[answer.Position] && !readable.shards.positions[answer.Position]
 			}) {

@@ -66,6 +66,17 @@ func TestOnlyTheRetryOfALostBatchMayOmitRecordsWithATrace(t *testing.T) {
 	}
 }
 
+func TestNoRetryMayOmitARecordWithAnIdentity(t *testing.T) {
+	first, retry := newAttempt(0, time.Second, http.StatusOK, "0:9"), newAttempt(0, 40*time.Second, http.StatusOK, "0:11")
+	retry.RejectedCount = 1
+	contexts := []verify.Context{{Trace: 1}, {Trace: 1, IsMention: true}, {Trace: 1, IsKeyless: true}, {Trace: 1, HasDriver: true}, {Trace: 1}}
+	batch := verify.Batch{Subjects: []int{-1, 0, 1, 2, 3}, Contexts: contexts}
+	history := &verify.History{Epoch: time.Unix(0, 0), LinkHorizon: 15 * time.Second, Batches: []verify.Batch{batch}, Operations: []verify.Operation{first, retry}}
+	if newLostBatchList().exemptOmittedRecords(history, 30*time.Second); !slices.Equal(history.Batches[0].OmissibleOrdinals, []int{0, 1, 2}) {
+		t.Errorf("OmissibleOrdinals = %v, expected [0 1 2]", history.Batches[0].OmissibleOrdinals)
+	}
+}
+
 func TestMalformedRecordExcusesNoOmission(t *testing.T) {
 	first, retry := newAttempt(0, time.Second, http.StatusOK, "0:9"), newAttempt(0, 40*time.Second, http.StatusOK, "0:11")
 	retry.RejectedCount = 1

@@ -104,7 +104,7 @@ func (l lossList) checkRestoredRecords(history *verify.History, recoveredAt veri
 			// A restoration cannot know whether a lost link shard of the trace had a row of it.
 			mayLackLinks := history.MayHaveLostLinks(id, outcome.SentAt) || l.mayRouteToLostLinks(relations.Trace) && outcome.SentAt < recoveredAt
 			// An arrival time has whole seconds.
-			mayBeErased := relations.Trace != 0 && (mayBeLinked(id) || countErasedRecords(history, retry) > 0 || mayLackLinks ||
+			mayBeErased := isLinkable(history, id) && (mayBeLinked(id) || countErasedRecords(history, retry) > 0 || mayLackLinks ||
 				retry.End-outcome.SentAt+time.Second >= history.LinkHorizon/12)
 			if mayBeErased || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
 				continue

@@ -107,7 +107,7 @@ func (l lossList) checkSurvivingRecords(history *verify.History, acknowledged ma
 		}
 		// A log returns no record that an erasure may have removed from a shard. An arrival time has whole seconds.
 		trace, isOld := getContext(history, id).Trace, recoveredAt-outcome.SentAt+time.Second >= history.LinkHorizon/12
-		mayBeOmitted := trace != 0 && (isOld || mayBeLinked(id) || !l.isDeclaredLost(position) && l.mayRouteToLostLinks(trace))
+		mayBeOmitted := isLinkable(history, id) && (isOld || mayBeLinked(id) || !l.isDeclaredLost(position) && l.mayRouteToLostLinks(trace))
 		selected := l.selectRecord(id, position)
 		if selected.mayBeLost(position) && (mayBeOmitted || !selected.isOnlyInLogs(position)) || outcome.RemovableAt != math.MaxInt64 || outcome.SentAt+retention < end {
 			continue

@@ -56,7 +56,7 @@ func (a LostArrival) MayBeErased(view *tombstone.View, row *record.Row) (bool, e
 	case !row.CanLink():
 		return false, nil
 	case a.hasOmissions, a.mayLackTombstones && view.ExpiredLinkSequence() > 0, a.mayHaveOwners && a.mayLackLinkRows && view.CountAfter(0) > 0:
-		return true, nil
+		return view.MayBeLinked(row)
 	case a.mayHaveOwners:
 		return view.MayHaveRemoved(row)
 	}

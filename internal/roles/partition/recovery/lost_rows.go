@@ -87,8 +87,10 @@ func (r *Restorer) mayBeErasedByLink(view *tombstone.View, row *record.Row, firs
 	if !row.CanLink() {
 		return false, nil
 	}
-	mayBeRemoved, err := view.MayHaveRemoved(row)
-	return mayBeRemoved || !r.hasUnexpiredLinks(first) || !isTotalLoss(r.View.Map().FindPartition(first.Partition), first.Offset) && r.hasLostLinks(view, row), err
+	if !r.hasUnexpiredLinks(first) || !isTotalLoss(r.View.Map().FindPartition(first.Partition), first.Offset) && r.hasLostLinks(view, row) {
+		return view.MayBeLinked(row)
+	}
+	return view.MayHaveRemoved(row)
 }
 
 // hasLostLinks reports whether a recovery has given up a link shard, or a part of one, that can have had the trace of row.

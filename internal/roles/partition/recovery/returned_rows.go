@@ -213,8 +213,12 @@ func (r *Restorer) removeErasedRows(ctx context.Context, rows []record.Row, isEv
 			return false
 		}
 		// The later round may have found an owner that this copy lacks, by which an erasure has removed the row without a link tombstone.
-		mayBeRemoved, lookupError := view.MayHaveRemoved(&row)
+		checkRow := view.MayHaveRemoved
+		if len(row.Owners) == 0 && r.hasLostLinks(view, &row) {
+			checkRow = view.MayBeLinked
+		}
+		mayBeRemoved, lookupError := checkRow(&row)
 		err = errors.Join(err, lookupError)
-		return mayBeRemoved || len(row.Owners) == 0 && r.hasLostLinks(view, &row)
+		return mayBeRemoved
 	}), err
 }
