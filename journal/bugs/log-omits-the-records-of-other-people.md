@@ -21,7 +21,7 @@ In both scenarios a round is salvaged, so the range of the lost storage is *part
 1. The omissions for old batches, shared traces and lost link shards were allowed after the loss of a shard, but not in a salvaged range, which takes the same path.
 2. A retry ends the returned parts, and leaves out every record with a trace if the batch had drops. The check allows that only for a retry within 5 s of the repair, and only if no such record is read. The first two runs above still fail it, unless their link shard was lost.
 
-**What is left.** The second case loses records that a disk had. `retry-before-the-return-of-a-log` shows it as an expected failure, and `delayed-return-of-a-log` is its control. No fix was built.
+**What was left.** The second case lost records that a disk had. It was [fixed later](retry-ends-the-return-of-a-log.md) with the first of these options, and its exemption removed.
 
 | Option | Note |
 |---|---|

@@ -298,11 +298,11 @@ func readCount(i simulator.Injector, request client.CountRequest) (count uint64)
 	return count
 }
 
-const delayedEventName = "delayed-batch"
+const delayedEventName, unnamedEventName = "delayed-batch", "delayed-unnamed"
 
-// delayReturnOfLog destroys the disks of one shard of each of lostKinds while the log of a stopped follower has rows, each with its own subject and trace.
-// The first subject is erased, so the batch has a drop. The follower cannot read the other shards until reconnect.
-func delayReturnOfLog(i simulator.Injector, lostKinds ...layout.ShardKind) (leader, follower *simulator.Machine, rows []record.Row, reconnect func()) {
+// delayReturnOfLog destroys the disks of one shard of each of lostKinds while the log of a stopped follower has rows, each with its own trace.
+// Those for which hasSubject is true name a subject. That of the first is erased, so the batch has a drop. The follower cannot read the other shards until reconnect.
+func delayReturnOfLog(i simulator.Injector, hasSubject func(number int) bool, lostKinds ...layout.ShardKind) (leader, follower *simulator.Machine, rows []record.Row, reconnect func()) {
 	for range 4 {
 		i.AddMachine([]cluster.Role{cluster.RoleStorage, cluster.RoleQuery})
 	}
@@ -313,8 +313,12 @@ func delayReturnOfLog(i simulator.Injector, lostKinds ...layout.ShardKind) (lead
 	newBatchSeries(i).sendNewBatches(1)
 	i.Sleep(15 * time.Second)
 	for number := range 256 {
-		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), verify.SubjectKey+"="+getResentSubject(number).Value)
-		rows = append(rows, record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, byte(number)}, Time: 1, Name: []byte(delayedEventName), Body: body})
+		name, text := unnamedEventName, "started"
+		if hasSubject(number) {
+			name, text = delayedEventName, verify.SubjectKey+"="+getResentSubject(number).Value
+		}
+		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), text)
+		rows = append(rows, record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, byte(number)}, Time: 1, Name: []byte(name), Body: body})
 	}
 	deliverLogsTo(i, leader, delayedEventName, rows)
 	i.Sleep(300 * time.Millisecond)
@@ -342,25 +346,33 @@ func delayReturnOfLog(i simulator.Injector, lostKinds ...layout.ShardKind) (lead
 	return leader, follower, rows, simulator.CombineEnds(reconnects)
 }
 
-// retryBeforeReturnOfLog requires records of the lost shard after delayReturnOfLog, and with isRetried after a retry of the batch.
+// retryBeforeReturnOfLog requires records of the lost shard after delayReturnOfLog, and with isRetried after two retries of
+// the batch. Those restore only the records with a subject, because the batch has a drop.
 func retryBeforeReturnOfLog(i simulator.Injector, isRetried bool) {
-	leader, _, rows, reconnect := delayReturnOfLog(i, layout.RowShard)
-	survivingCount := readCount(i, newEventCount(delayedEventName))
+	leader, _, rows, reconnect := delayReturnOfLog(i, func(number int) bool { return number%2 == 0 }, layout.RowShard)
+	survivingCount := readCount(i, newEventCount(unnamedEventName))
 	if isRetried {
+		deliverLogsTo(i, leader, delayedEventName, rows)
 		deliverLogsTo(i, leader, delayedEventName, rows)
 	}
 	reconnect()
 	i.Sleep(time.Minute)
-	// The records whose link shard is lost stay absent in either case.
-	if count := readCount(i, newEventCount(delayedEventName)); count <= survivingCount {
-		reportViolation(i, "the count is %d, expected more than the %d records of the other shards", count, survivingCount)
+	// The records without a subject whose link shard is lost stay absent in either case.
+	count := readCount(i, newEventCount(unnamedEventName))
+	if count <= survivingCount || int(count) > len(rows)/2 {
+		i.Failf("the count is %d, expected more than the %d records of the other shards, and at most %d", count, survivingCount, len(rows)/2)
 	}
+	requireCount(i, newEventCount(delayedEventName), int64(len(rows)/2-1))
+	deliverLogsTo(i, leader, delayedEventName, rows)
+	i.Sleep(6 * time.Second)
+	requireCount(i, newEventCount(unnamedEventName), int64(count))
+	requireCount(i, newEventCount(delayedEventName), int64(len(rows)/2-1))
 }
 
 // eraseDuringReturnOfLog erases every subject of delayReturnOfLog while the follower waits for the
 // controllers. Only its log links the traces whose row shard and link shard are lost.
 func eraseDuringReturnOfLog(i simulator.Injector) {
-	leader, follower, rows, reconnect := delayReturnOfLog(i, layout.RowShard, layout.LinkShard)
+	leader, follower, rows, reconnect := delayReturnOfLog(i, func(int) bool { return true }, layout.RowShard, layout.LinkShard)
 	var children []record.Row
 	var subjects []client.Subject
 	for number := 1; number < len(rows); number++ {

@@ -78,14 +78,9 @@ func (l lossList) exemptOmittedRecords(history *verify.History, recoveredAt veri
 	}
 }
 
-// maxReturnDelay bounds the time after a recovery in which a running log returns its rows of a partly lost batch.
-const maxReturnDelay = 5 * time.Second
-
 // exemptUnreturnedRecords lists the records with a trace that a log may leave out of a partly lost batch, if no storage node has them.
-// In a range of lost storage with a salvaged round, it omits those that an erasure may have removed from that round. And it
-// returns nothing after a retry, which omits all of them if the batch had drops: then no read after the recovery has any.
+// In a range of lost storage with a salvaged round, it omits those that an erasure may have removed from that round.
 func (l lossList) exemptUnreturnedRecords(history *verify.History, recoveredAt verify.Instant, mayBeLinked func(verify.RecordID) bool) {
-	firstCallAt, hasEarlyRetry := l.firstCallAt.Sub(history.Epoch), map[int]bool{}
 	answers := map[int]verify.Operation{}
 	for _, attempt := range history.Operations {
 		if attempt.Kind != verify.KindIngest {
@@ -94,13 +89,10 @@ func (l lossList) exemptUnreturnedRecords(history *verify.History, recoveredAt v
 		if _, isAnswered := answers[attempt.Batch]; !isAnswered && attempt.Position != "" {
 			answers[attempt.Batch] = attempt
 		}
-		hasEarlyRetry[attempt.Batch] = hasEarlyRetry[attempt.Batch] || attempt.End > firstCallAt && attempt.Start < recoveredAt+maxReturnDelay
 	}
-	lastReadAt, _ := listLastReads(history)
 	outcomes := verify.ListOutcomes(history)
 	for batchIndex, answer := range answers {
-		isSalvaged := l.containsPosition(answer.Position, isInLostStorage)
-		if l.isDeclaredLost(answer.Position) || !isSalvaged && !l.isOnlyInLogs(answer.Position) {
+		if l.isDeclaredLost(answer.Position) || !l.containsPosition(answer.Position, isInLostStorage) {
 			continue
 		}
 		batch := &history.Batches[batchIndex]
@@ -115,12 +107,10 @@ func (l lossList) exemptUnreturnedRecords(history *verify.History, recoveredAt v
 				unstored = append(unstored, id)
 			}
 		}
-		isRetryFirst := hasEarlyRetry[batchIndex] && countErasedRecords(history, answer) > 0 &&
-			!slices.ContainsFunc(unstored, func(id verify.RecordID) bool { return lastReadAt[id] >= recoveredAt })
 		for _, id := range unstored {
 			// An arrival time has whole seconds.
 			isOld := recoveredAt-outcomes[id].SentAt+time.Second >= history.LinkHorizon/12
-			if isRetryFirst || isSalvaged && (isOld || mayBeLinked(id) || l.mayRouteToLostLinks(getContext(history, id).Trace)) {
+			if isOld || mayBeLinked(id) || l.mayRouteToLostLinks(getContext(history, id).Trace) {
 				batch.OmissibleOrdinals = append(batch.OmissibleOrdinals, int(id)%recordIDsPerBatch)
 			}
 		}

@@ -87,11 +87,9 @@ func TestMalformedRecordExcusesNoOmission(t *testing.T) {
 	}
 }
 
-func TestLogMayOmitRecordsWithATraceOnlyAfterARetryOrAnErasure(t *testing.T) {
+func TestLogMayOmitRecordsWithATraceOnlyAfterAnErasure(t *testing.T) {
 	first, retry := newAttempt(0, time.Second, http.StatusOK, "0:9"), newAttempt(0, 30*time.Second, http.StatusOK, "0:9")
-	complete, lateRetry := first, newAttempt(0, time.Minute, http.StatusOK, "0:9")
 	first.RejectedCount = 1
-	read := verify.Operation{Kind: verify.KindQuery, Start: time.Minute, Records: []verify.RecordID{1}}
 	for name, test := range map[string]struct {
 		operations             []verify.Operation
 		isWhole, isSecondSaved bool
@@ -99,11 +97,8 @@ func TestLogMayOmitRecordsWithATraceOnlyAfterARetryOrAnErasure(t *testing.T) {
 		expected               []int
 	}{
 		"no retry":                 {operations: []verify.Operation{first}},
-		"retry with drops":         {operations: []verify.Operation{first, retry}, expected: []int{1, 2}},
-		"retry without drops":      {operations: []verify.Operation{complete, retry}},
-		"late retry":               {operations: []verify.Operation{first, lateRetry}},
-		"log precedes the retry":   {operations: []verify.Operation{first, retry, read}},
-		"record in a shard":        {operations: []verify.Operation{first, retry, read}, isSecondSaved: true, expected: []int{2}},
+		"retry with drops":         {operations: []verify.Operation{first, retry}},
+		"record in a shard":        {operations: []verify.Operation{first}, isSecondSaved: true, lostLinkTrace: 1},
 		"lost link shard":          {operations: []verify.Operation{first}, lostLinkTrace: 2, expected: []int{2}},
 		"batch is lost as a whole": {operations: []verify.Operation{first, retry}, isWhole: true, lostLinkTrace: 2},
 	} {

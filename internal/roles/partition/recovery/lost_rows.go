@@ -19,24 +19,33 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
+// lostRows is what a retry may store beside partCount parts of its batch.
+type lostRows struct {
+	rows      []record.Row
+	partCount int
+	// hasOmissions is set if rows lacks a missing row because an erasure may have removed it.
+	hasOmissions bool
+}
+
 // findLostRows returns the rows of request that none of parts has, and that neither an erasure nor the retention can have removed.
-func (r *Restorer) findLostRows(ctx context.Context, request *protocol.AppendRequest, parts []*protocol.AppendResponse) ([]record.Row, error) {
+func (r *Restorer) findLostRows(ctx context.Context, request *protocol.AppendRequest, parts []*protocol.AppendResponse) (lost lostRows, _ error) {
+	lost.partCount = len(parts)
 	decoded := &batches.Decoded{IsDuplicate: true, Linked: batches.Linked{ProbeLimit: batches.UnlimitedProbes}}
 	if err := loadReceived(decoded, request); err != nil {
-		return nil, err
+		return lost, err
 	}
 	storedCounts, err := r.countStoredRows(ctx, decoded.Batch.Rows, parts)
 	if err != nil {
-		return nil, err
+		return lost, err
 	}
 	missing, hasOtherRows := storedCounts.subtractFrom(decoded.Batch.Rows)
 	// A batch that a diverged replica has resent keeps a position that is another's.
 	if len(missing) == 0 || hasOtherRows && !hasConflictAt(r.View.Map(), parts[0]) {
-		return nil, nil
+		return lost, nil
 	}
 	// Only dropped and erased rows are missing.
 	if first := parts[0]; first.DroppedCount > 0 && len(parts) == 1 && len(missing) == int(first.DroppedCount+first.ErasedCount) {
-		return nil, nil
+		return lost, nil
 	}
 	isDropped := findDroppedServices(decoded.Batch.Rows, missing, int(parts[0].DroppedCount), int(parts[0].ErasedCount))
 	// This follows the scan, so it covers each erasure that has removed one of missing.
@@ -45,15 +54,16 @@ func (r *Restorer) findLostRows(ctx context.Context, request *protocol.AppendReq
 		err = decoded.Filter(view, 0)
 	}
 	if err != nil {
-		return nil, err
+		return lost, err
 	}
 	missing, _ = storedCounts.subtractFrom(decoded.Batch.Rows)
-	var lost []record.Row
 	for _, row := range missing {
 		if mayBeErased, err := r.mayBeErasedByLink(view, &row, parts[0]); err != nil {
-			return nil, err
-		} else if !mayBeErased && !isDropped[string(record.ServiceName(row.Resource))] && !r.mayHaveExpired(parts[0]) {
-			lost = append(lost, row)
+			return lost, err
+		} else if mayBeErased {
+			lost.hasOmissions = true
+		} else if !isDropped[string(record.ServiceName(row.Resource))] && !r.mayHaveExpired(parts[0]) {
+			lost.rows = append(lost.rows, row)
 		}
 	}
 	return lost, nil

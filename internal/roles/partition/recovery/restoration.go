@@ -80,6 +80,12 @@ func (r *Restorer) RestoreBatch(ctx context.Context, request *protocol.AppendReq
 	if err := reserveMemory(); err != nil {
 		return err
 	}
+	var lost lostRows
+	if len(parts) == 1 {
+		if lost, err = r.restoreAsReturnedPart(ctx, request, parts[0]); err != nil || lost.hasOmissions {
+			return err
+		}
+	}
 	for _, stored := range parts[:positionCount] {
 		returned, err := r.endReturnedParts(ctx, stored)
 		if err != nil {
@@ -89,28 +95,36 @@ func (r *Restorer) RestoreBatch(ctx context.Context, request *protocol.AppendReq
 	}
 	// Concurrent retries take the IDs in the same order, so each reads what the winner has stored.
 	for _, id := range unusedIDs {
-		rows, err := r.findLostRows(ctx, request, parts)
-		if err == nil && len(rows) > 0 {
-			err = r.checkCopiesRepaired(ctx, parts)
+		if lost.partCount != len(parts) {
+			if lost, err = r.findLostRows(ctx, request, parts); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
-		}
-		restoration := &protocol.AppendRequest{Signal: request.Signal, ID: id, IsRestoration: true, CallerHash: request.CallerHash, RecordCount: uint32(len(rows))}
-		if len(rows) > 0 {
-			restoration.Rows = &protocol.EncodedRows{BodyBytes: request.GetBodyBytes(), Payload: record.AppendBatch(nil, rows)}
-		}
-		part, err := r.sendRequest(ctx, restoration)
-		if err != nil && len(rows) == 0 {
+		part, err := r.storeLostRows(ctx, request, id, lost.rows, parts)
+		if err != nil && len(lost.rows) == 0 {
 			return nil // The entry would only have spared the next retry its scan.
 		} else if err != nil {
 			return err
 		}
-		if parts = append(parts, part); part.PendingMarkers != "" {
-			return status.Errorf(status.Unavailable, "an erasure has overtaken the records") // The next retry settles its markers (I14).
-		}
+		parts = append(parts, part)
 	}
 	return nil
+}
+
+// storeLostRows stores rows, which request has and parts lack, as the batch with id.
+func (r *Restorer) storeLostRows(ctx context.Context, request *protocol.AppendRequest, id protocol.Digest, rows []record.Row, parts []*protocol.AppendResponse) (*protocol.AppendResponse, error) {
+	restoration := &protocol.AppendRequest{Signal: request.Signal, ID: id, IsRestoration: true, CallerHash: request.CallerHash, RecordCount: uint32(len(rows))}
+	if len(rows) > 0 {
+		if err := r.checkCopiesRepaired(ctx, parts); err != nil {
+			return nil, err
+		}
+		restoration.Rows = &protocol.EncodedRows{BodyBytes: request.GetBodyBytes(), Payload: record.AppendBatch(nil, rows)}
+	}
+	part, err := r.sendRequest(ctx, restoration)
+	if err == nil && part.PendingMarkers != "" {
+		return nil, status.Errorf(status.Unavailable, "an erasure has overtaken the records") // The next retry settles its markers (I14).
+	}
+	return part, err
 }
 
 func (r *Restorer) sendRequest(ctx context.Context, request *protocol.AppendRequest) (*protocol.AppendResponse, error) {

@@ -23,6 +23,7 @@ import (
 // The run of a failed round can be the last copy of rows of a lost shard. Its holder knows their positions, but not
 // their ingest IDs. It stores the missing rows of each batch as a returned part, whose ID follows from the position and
 // the lowest unused number. A restoration ends that sequence with an empty batch of another payload, and reads the parts before it.
+// A retry that omits rows stores a returned part instead, because a holder may still have them.
 
 // endPayloadDigest is that of the batch that ends the returned parts. Those have the zero value.
 var endPayloadDigest = protocol.Digest{1}
@@ -54,6 +55,31 @@ func (r *Restorer) endReturnedParts(ctx context.Context, stored *protocol.Append
 		parts = append(parts, part)
 	}
 	return parts, nil
+}
+
+// restoreAsReturnedPart returns the lost rows of request, the batch at stored, or the zero value if its returned parts have
+// ended. If the result has omissions, it has stored its rows as the next returned part.
+func (r *Restorer) restoreAsReturnedPart(ctx context.Context, request *protocol.AppendRequest, stored *protocol.AppendResponse) (lost lostRows, _ error) {
+	parts := []*protocol.AppendResponse{stored}
+	for cluster.ReturnedRowsGate.IsOpen(r.View.Map().ClusterVersion) {
+		id := batchPosition{stored.Partition, stored.Offset}.derivePartID(len(parts))
+		part, err := r.lookUpID(ctx, id)
+		if status.Is(err, status.NotFound) {
+			if lost, err = r.findLostRows(ctx, request, parts); err != nil || !lost.hasOmissions || len(lost.rows) == 0 {
+				return lost, err
+			}
+			if part, err = r.storeLostRows(ctx, request, id, lost.rows, parts); err == nil && !part.Replayed {
+				return lost, nil
+			}
+		}
+		if status.Is(err, status.Conflict) {
+			break
+		} else if err != nil {
+			return lost, err
+		}
+		parts = append(parts, part)
+	}
+	return lostRows{}, nil
 }
 
 // ReturnRows implements shard.ReturnRowsFunc.
