@@ -43,10 +43,13 @@ func newTextLog(traceID, message string) storedLog {
 	return storedLog{body: fmt.Sprintf(`{"trace_id":%q,"msg":%q}`, traceID, message)}
 }
 
-func formatStoredLogs(logs []storedLog) string {
+// formatStoredLogs gives logs the current time. Outside a simulation, that is far ahead of the clock of its cluster.
+func formatStoredLogs(logs []storedLog) string { return formatStoredLogsAt(time.Now(), logs) }
+
+func formatStoredLogsAt(eventTime time.Time, logs []storedLog) string {
 	var records []string
 	for _, log := range logs {
-		records = append(records, fmt.Sprintf(`{"timeUnixNano":"%d","traceId":%q,"body":{"stringValue":%q}}`, time.Now().UnixNano(), log.traceID, log.body))
+		records = append(records, fmt.Sprintf(`{"timeUnixNano":"%d","traceId":%q,"body":{"stringValue":%q}}`, eventTime.UnixNano(), log.traceID, log.body))
 	}
 	return `{"scopeLogs":[{"logRecords":[` + strings.Join(records, ",") + `]}]}`
 }
@@ -95,6 +98,8 @@ func requireDryRunIsLowerBound(t *testing.T, c configuredCluster) {
 }
 
 var errWrongStoredRecords = errors.New("the erasure has left other records")
+
+var errFailedExport = errors.New("an export has failed")
 
 // eraseDuringUpgradeScan stores each of batches in a window of its own at cluster version 2, without the service "noisy", and erases
 // user.id=48213007 scanDelay before the scan of the upgrade rewrites a segment. It fails unless exactly the records with "kept" remain,
@@ -148,6 +153,10 @@ func eraseAndActDuringUpgradeScan(t *testing.T, linkHorizon, scanDelay time.Dura
 			t.Errorf("the export from before the upgrade is %s, expected %s", state, client.ExportFailed)
 		}
 		for index, id := range exportIDs {
+			if export := waitForExport(t, c, id); export.State == client.ExportFailed {
+				violation = errors.Join(violation, fmt.Errorf("%w: %+v", errFailedExport, export))
+				continue
+			}
 			records := readExport(t, c, id)
 			keptCount := strings.Count(records, "kept")
 			if strings.Count(records, `"body"`) != keptCount || keptCount != expectedCount && index == 0 {
@@ -308,14 +317,15 @@ func TestLateLinkDuringTheUpgradeScanCoversNoEarlierLink(t *testing.T) {
 	require.NoError(t, violation)
 }
 
+// linkOldSharedTrace returns the violation of eraseAndActDuringUpgradeScan for a late link of a shared trace whose logs have eventTime.
 // The late marker of the second batch keeps a link row, which leads the search to records whose values it does not read.
-func TestLateLinkDuringTheUpgradeScanEndsAtTheHorizon(t *testing.T) {
+func linkOldSharedTrace(t *testing.T, eventTime time.Time) error {
 	traceID := fmt.Sprintf("%032x", 1)
 	logs := []storedLog{{traceID, "kept session.id=s-1"}, {traceID, "kept job"}}
 	for number := range link.MaxValueCount {
 		logs = append(logs, newTextLog(traceID, fmt.Sprint("kept user.id=5999003", number)))
 	}
-	batches := []string{formatStoredLogs(logs), formatStoredLogs([]storedLog{{traceID, "kept user.id=59990020"}})}
+	batches := []string{formatStoredLogsAt(eventTime, logs), formatStoredLogsAt(eventTime, []storedLog{{traceID, "kept user.id=59990020"}})}
 	for number := range 8 {
 		batches = append(batches, formatStoredLogs([]storedLog{{body: fmt.Sprint("kept filler ", number)}}))
 	}
@@ -323,6 +333,22 @@ func TestLateLinkDuringTheUpgradeScanEndsAtTheHorizon(t *testing.T) {
 	if errors.Is(violation, errWrongStoredRecords) {
 		t.Fatal(violation)
 	}
+	return violation
+}
+
+// simulationStart is the time at which a synctest bubble starts.
+var simulationStart = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func TestLateLinkDuringTheUpgradeScanFailsAnExportWithOlderRows(t *testing.T) {
+	const reason = "create the export again after that scan"
+	if violation := linkOldSharedTrace(t, simulationStart); strings.Count(fmt.Sprint(violation), reason) != 2 {
+		t.Errorf("the result is %v, expected two exports that fail with %q", violation, reason)
+	}
+}
+
+// The clock of the sender is ahead.
+func TestLateLinkDuringTheUpgradeScanEndsAtTheHorizon(t *testing.T) {
+	violation := linkOldSharedTrace(t, simulationStart.Add(time.Hour))
 	require.ExpectFailure(t, "a late link during the scan of the upgrade removes older rows of a shared trace from an export", violation)
 }
 

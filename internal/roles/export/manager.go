@@ -60,6 +60,7 @@ type Config struct {
 	GetUptime func() time.Duration
 	// Retention is that of the stored records; 0 is unlimited.
 	Retention   settings.Duration
+	LinkHorizon settings.Duration
 	Transport   *transport.Transport
 	Control     *control.Client
 	Tombstones  *tombstone.Set

@@ -37,7 +37,7 @@ func (e *localExport) resolveTraceIDs(view *tombstone.View, rows []record.Row) (
 				row.Owners = nil
 			}
 			otlp.SetResolvedTraceID(row, traceID)
-			if isErased, err := isErasedByLink(view, *row); err != nil {
+			if isErased, err := e.isErasedByLink(view, *row); err != nil {
 				return nil, err
 			} else if isErased {
 				continue
@@ -49,12 +49,15 @@ func (e *localExport) resolveTraceIDs(view *tombstone.View, rows []record.Row) (
 }
 
 // isErasedByLink reports whether the trace of row has a link tombstone and view erases row. row.Subjects need not be set.
-func isErasedByLink(view *tombstone.View, row record.Row) (bool, error) {
+func (e *localExport) isErasedByLink(view *tombstone.View, row record.Row) (bool, error) {
 	if hasLinks, _, err := view.CheckTrace(&row.TraceID); !hasLinks || err != nil {
 		return false, err
 	}
 	row.Subjects = nil
 	view.Matcher().SetSubjects(&row)
 	sequence, err := view.CheckRow(&row)
+	if sequence != 0 && err == nil {
+		err = e.checkUnverifiedLink(view, row)
+	}
 	return sequence != 0, err
 }

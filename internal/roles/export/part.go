@@ -73,6 +73,7 @@ func (e *localExport) limitView(view *tombstone.View) *tombstone.View {
 }
 
 // removeErasedRows removes the rows of e and the exemplars that view erases, in the array of rows.
+// Its results are also valid with errUnverifiedLink, after which they must not be written.
 func (e *localExport) removeErasedRows(rows []record.Row, view *tombstone.View) (kept []record.Row, isChanged bool, err error) {
 	hasLostStems, err := removeUnlinkedStems(view, rows)
 	if err != nil {
@@ -86,9 +87,11 @@ func (e *localExport) removeErasedRows(rows []record.Row, view *tombstone.View) 
 	for index := range rows {
 		if sequences[index] == 0 {
 			kept = append(kept, rows[index])
+		} else if err == nil {
+			err = e.checkUnverifiedLink(e.limitView(view), rows[index])
 		}
 	}
-	return kept, true, nil
+	return kept, true, err
 }
 
 // errErasedRow ends the reading of a part at its first erased row.
@@ -203,6 +206,9 @@ func (e *localExport) filterSourceLocked(ctx context.Context, p *part, view *tom
 		err := matchInChunks(view.Matcher(), batch, func(rows []record.Row) error {
 			unfiltered = append(unfiltered[:0], rows...)
 			rows, isChunkChanged, err := e.removeErasedRows(rows, view)
+			if write == nil && errors.Is(err, errUnverifiedLink) {
+				err = nil // The failed export still reports its downloads.
+			}
 			for index := 0; isChunkChanged && err == nil && len(p.Downloads) > 0 && index < len(unfiltered); index++ {
 				err = e.limitView(view).ForEachErasure(&unfiltered[index], func(sequence logpos.Sequence) { sequences[sequence] = struct{}{} })
 			}

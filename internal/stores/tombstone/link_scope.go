@@ -21,10 +21,15 @@ type linkScope struct {
 	// If hasResolvedOwners is set, the Owners of the records come from all of their trace under the rule version ownerRules.
 	ownerRules        logpos.Sequence
 	hasResolvedOwners bool
+	// skipsUnverifiedLinks excludes the tombstones with OmitsEarlierRounds.
+	skipsUnverifiedLinks bool
 }
 
 // isErasedBy reports whether erased applies to the linked records of its trace in s.
 func (s *linkScope) isErasedBy(erased *Link) bool {
+	if s.skipsUnverifiedLinks && erased.OmitsEarlierRounds {
+		return false
+	}
 	return !erased.IsShared && erased.Sequence > s.checkedSequence && (s.throughRound == 0 || erased.MayMatchRounds(s.afterRound, s.throughRound))
 }
 
@@ -52,6 +57,13 @@ func (v *View) LimitToStoredRecords(sequence logpos.Sequence) *View {
 func (v *View) SkipCheckedLinks(sequence logpos.Sequence) *View {
 	limited := *v
 	limited.scope.checkedSequence = sequence
+	return &limited
+}
+
+// SkipUnverifiedLinks returns v without the link tombstones that have OmitsEarlierRounds.
+func (v *View) SkipUnverifiedLinks() *View {
+	limited := *v
+	limited.scope.skipsUnverifiedLinks = true
 	return &limited
 }
 
