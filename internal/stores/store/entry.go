@@ -76,6 +76,7 @@ func (s *Set) addEntryLocked(e *entry) {
 func (s *Set) removeEntryLocked(e *entry) {
 	s.leaveClassLocked(e)
 	s.locator.removeMemberLocked(e)
+	s.releaseMovedRuns(e)
 	delete(s.segments, e.id)
 	delete(s.retired, e)
 }

@@ -168,6 +168,9 @@ type Manager struct {
 	mutex sync.Mutex
 	// sets is nil after Close.
 	sets map[*Set]struct{}
+
+	// movedKeyBytes is the memory of the keys of all movedIndex values.
+	movedKeyBytes atomic.Int64
 }
 
 // NewManager returns a Manager whose stores scrub themselves against tombstones.

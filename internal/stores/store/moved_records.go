@@ -20,7 +20,7 @@ import (
 )
 
 // A moved record is one that the scan of the upgrade has yet to give its trace. No stored index has it under that trace,
-// so the first search that needs those of a segment reads it, and keeps an index in memory until the scan replaces the segment.
+// so the first search that needs those of a segment reads it, and keeps an index until the scan replaces the segment.
 
 // movedIndex lists the pages of one segment with the moved records of one signal that name a subject or have owners.
 type movedIndex struct {
@@ -33,8 +33,9 @@ type movedIndex struct {
 	// unreadPages is valid once isListed is set.
 	unreadPages []uint32
 	isListed    bool
-	// keys has the high half of the hash of a trace above a page number. It is sorted once no page is unread.
+	// keys has the high half of the hash of a trace above a page number. They move to runs, at the latest when no page is unread.
 	keys []uint64
+	runs []movedRun
 }
 
 // ScanMovedRecords is ScanTraceRecords for the moved records that can share or veto their traces, with the TraceID and the Owners
@@ -109,7 +110,15 @@ func (r *movedReader) scanTraces(ctx context.Context, index *movedIndex, traces 
 			return err
 		}
 	}
-	for _, number := range index.findPages(traces) {
+	numbers, err := index.findPages(traces)
+	if err != nil {
+		// The next search builds the index again.
+		set.mutex.Lock()
+		defer set.mutex.Unlock()
+		r.entry.movedIndexes = [2]*movedIndex{}
+		return err
+	}
+	for _, number := range numbers {
 		rows, err := r.readPage(number)
 		if err != nil {
 			return set.checkReadError(r.entry, err)
@@ -154,7 +163,10 @@ func (r *movedReader) indexNextPage(index *movedIndex) error {
 	}
 	index.keys = append(index.keys, encoding.SortDistinct(keys)...)
 	if index.unreadPages = index.unreadPages[1:]; len(index.unreadPages) == 0 {
-		index.keys, index.unreadPages = encoding.SortDistinct(index.keys), nil
+		index.unreadPages = nil
+	}
+	if len(index.keys) >= maxMovedRunKeyCount || index.unreadPages == nil && len(index.keys) > 0 {
+		index.runs, index.keys = append(index.runs, r.entry.chain.set.newMovedRun(r.entry, encoding.SortDistinct(index.keys))), nil
 	}
 	return nil
 }
@@ -179,13 +191,12 @@ func (r *movedReader) readPage(number uint32) ([]record.Row, error) {
 }
 
 // findPages returns the sorted numbers of the pages that may have a record of traces. x must be complete.
-func (x *movedIndex) findPages(traces []record.TraceDigest) (numbers []uint32) {
-	for index := 0; index < len(traces) && len(x.keys) > 0; index++ {
-		prefix := traces[index].Hash() &^ math.MaxUint32
-		for position, _ := slices.BinarySearch(x.keys, prefix); position < len(x.keys) && x.keys[position]&^math.MaxUint32 == prefix; position++ {
-			numbers = append(numbers, uint32(x.keys[position]))
+func (x *movedIndex) findPages(traces []record.TraceDigest) (numbers []uint32, err error) {
+	for index := range x.runs {
+		if numbers, err = x.runs[index].appendPages(numbers, traces); err != nil {
+			return nil, err
 		}
 	}
 	slices.Sort(numbers)
-	return slices.Compact(numbers)
+	return slices.Compact(numbers), nil
 }

@@ -107,6 +107,7 @@ type setComponents struct {
 	locator      segmentLocator
 	verifier     verifier
 	removals     removalRecorder
+	movedKeys    movedKeyStore
 	derivedLinks *derivedlink.Queue
 	// expiringThrough is the last offset that was passed to RetainExpiringLinks.
 	expiringThrough atomic.Uint64
@@ -161,6 +162,7 @@ func (s *Set) Close() error {
 	s.cancel()
 	s.operations.Wait()
 	s.derivedLinks.Close()
+	s.closeMovedKeys()
 	s.manager.mutex.Lock()
 	delete(s.manager.sets, s)
 	s.manager.mutex.Unlock()
