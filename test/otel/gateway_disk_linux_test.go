@@ -68,7 +68,17 @@ func TestGatewayDoesNotStartOnAVolumeWithOtherWriters(t *testing.T) {
 	require.NoError(t, syscall.Mount(queueDirectory, boundDirectory, "", syscall.MS_BIND, ""))
 	defer func() { require.NoError(t, syscall.Unmount(boundDirectory, 0)) }()
 	t.Setenv("GATEWAY_QUEUE_DIRECTORY", boundDirectory)
-	requireRefusal("a bind mount of a subdirectory")
+	requireRefusal("a bind mount of a subdirectory of that volume")
+	require.NoError(t, errors.Join(os.Chmod(volume, 0o755), os.WriteFile(otherPath, nil, 0o600)))
+	requireRefusal("a bind mount beside another file")
+	require.NoError(t, os.Remove(otherPath))
+	if err := reserveQueueSpace(t); err != nil {
+		t.Errorf("with a bind mount of a subdirectory of a dedicated volume the script returned %v, expected success", err)
+	}
+	// A container sees nothing else of the volume.
+	require.NoError(t, syscall.Mount("tmpfs", volume, "tmpfs", 0, "size=64k,mode=755"))
+	defer func() { require.NoError(t, syscall.Unmount(volume, 0)) }()
+	requireRefusal("a bind mount of a subdirectory of a hidden volume")
 }
 
 // sudo -u keeps the working directory, such as the home of root.
