@@ -118,26 +118,47 @@ func (l *Leader) changeSlots(clusterMap *cluster.Map, assignment cluster.SlotAss
 	case assignment.Partition != l.log.Partition:
 		return l.commitSlots(logentry.Update{MapVersion: clusterMap.GetPlacementVersion(), Seal: &slots})
 	case assignment.MovingFrom != nil:
-		// Most records are copied before the old partition seals the slots, so that
-		// they are closed only for the remainder.
-		var copiedThrough logpos.Offset
-		request := releaseRequest{Partition: *assignment.MovingFrom, Slots: slots}
-		if copiedThrough, err = l.importRecords(request, 0); err == nil {
-			request.Seal = true
-			_, err = l.importRecords(request, copiedThrough)
-		}
+		err = l.importMovingSlots(clusterMap, releaseRequest{Partition: *assignment.MovingFrom, Slots: slots})
 	default:
 		// The map no longer names the old partition, but that still has the records and may accept more.
-		for _, source := range clusterMap.Partitions {
-			if source.ID != l.log.Partition && err == nil {
-				_, err = l.importRecords(releaseRequest{Partition: source.ID, Slots: slots, Seal: true}, 0)
-			}
-		}
+		err = l.importFromAllPartitions(clusterMap, slots)
 	}
 	if err != nil {
 		return err
 	}
 	return l.commitSlots(logentry.Update{MapVersion: clusterMap.GetPlacementVersion(), Open: &slots})
+}
+
+// importMovingSlots copies most records before request.Partition seals the slots, so that they are closed only for the remainder.
+func (l *Leader) importMovingSlots(clusterMap *cluster.Map, request releaseRequest) error {
+	copiedThrough, err := l.importRecords(request, 0)
+	if err == nil && partitionrpc.GetRecoveryCount(copiedThrough) > 0 {
+		// A recovered log can have lost the records that it had imported. Its own follow again, because the last record of an ID counts.
+		if err = l.importFromAllPartitions(clusterMap, request.Slots, request.Partition); err == nil {
+			copiedThrough, err = l.importRecords(request, 0)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	request.Seal = true
+	sealedThrough, err := l.importRecords(request, copiedThrough)
+	if err == nil && partitionrpc.GetRecoveryCount(sealedThrough) != partitionrpc.GetRecoveryCount(copiedThrough) {
+		return status.Errorf(status.Unavailable, "the log of partition %d was recovered during the move of its slots", request.Partition)
+	}
+	return err
+}
+
+// importFromAllPartitions seals slots in each other partition that is not among excluded, and commits its records of them.
+func (l *Leader) importFromAllPartitions(clusterMap *cluster.Map, slots cluster.SlotRange, excluded ...cluster.PartitionID) error {
+	for _, source := range clusterMap.Partitions {
+		if source.ID != l.log.Partition && !slices.Contains(excluded, source.ID) {
+			if _, err := l.importRecords(releaseRequest{Partition: source.ID, Slots: slots, Seal: true}, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // commitSlots commits change, unless this leader has sealed slots under a newer map.
