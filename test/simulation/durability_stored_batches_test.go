@@ -25,6 +25,8 @@ type lostStorageCase struct {
 	isHolderStopped bool
 	// isHolderReplaced keeps that follower down until another collector has replaced its replica.
 	isHolderReplaced bool
+	// isSpilled leaves that copy to the spill of the follower, instead of its log files.
+	isSpilled bool
 	// isRestarted restarts every collector after it has truncated its log.
 	isRestarted bool
 	// isErased files the erasure of the subject of the batch before the recovery.
@@ -44,6 +46,7 @@ func (c lostStorageCase) run(i simulator.Injector) {
 	// The next truncation is then a whole interval away.
 	newBatchSeries(i).sendNewBatches(1)
 	i.Sleep(15 * time.Second)
+	endStall := stallStorage(i, c.isSpilled)
 	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
 		i.Failf("the batch fails: %v", err)
 	}
@@ -52,12 +55,12 @@ func (c lostStorageCase) run(i simulator.Injector) {
 	}
 	startHolder := func() {}
 	if i.Sleep(300 * time.Millisecond); c.isHolderStopped {
-		startHolder = follower.HoldDown(simulator.StopKill)
+		startHolder = stopHolder(i, follower, c.isSpilled)
+		endStall()
 		i.Sleep(25 * time.Second)
 	}
 	if c.isHolderReplaced {
-		i.AddMachine([]cluster.Role{cluster.RoleCollector})
-		i.Sleep(i.Config.RepairDelay + time.Minute)
+		replaceStoppedLog(i)
 	}
 	for i.Ctx.Err() == nil && slices.ContainsFunc(storage, func(m *simulator.Machine) bool { return !hasText(i, m, datadir.Storage, attemptEventName) }) {
 		i.Sleep(100 * time.Millisecond)
@@ -92,16 +95,34 @@ func (c lostStorageCase) run(i simulator.Injector) {
 	}
 	i.RecoverPartitions(len(storage))
 	i.Sleep(10 * time.Second)
-	if !c.isHolderReplaced {
-		requireCount(i, newEventCount(attemptEventName), expectedCount)
-	} else if count := readCount(i, newEventCount(attemptEventName)); count != 1 {
-		reportViolation(i, "the count is %d after the recovery, expected 1", count)
-	}
+	requireCount(i, newEventCount(attemptEventName), expectedCount)
 	if err := sendAttempt(i, leader, attemptEventName, time.Minute); err != nil {
 		i.Failf("the retry fails: %v", err)
 	}
 	i.Sleep(6 * time.Second)
 	requireCount(i, newEventCount(attemptEventName), expectedCount)
+}
+
+// stallStorage keeps the storage replicas from taking segments if isStalled, so that the logs spill them.
+func stallStorage(i simulator.Injector, isStalled bool) (endStall func()) {
+	if !isStalled {
+		return func() {}
+	}
+	return i.StallEverywhere(datadir.Storage)
+}
+
+// replaceStoppedLog returns once a new collector has taken the replica of one that is down.
+func replaceStoppedLog(i simulator.Injector) {
+	i.AddMachine([]cluster.Role{cluster.RoleCollector})
+	i.Sleep(i.Config.RepairDelay + time.Minute)
+}
+
+// stopHolder stops follower, with isSpilled after it has truncated its log.
+func stopHolder(i simulator.Injector, follower *simulator.Machine, isSpilled bool) (start func()) {
+	if isSpilled {
+		i.Sleep(25 * time.Second)
+	}
+	return follower.HoldDown(simulator.StopKill)
 }
 
 // loseStorageOfSplitTrace destroys both storage disks while only the logs of two partitions have a trace. One of them has its naming
@@ -203,9 +224,19 @@ func loseStorageOfProtectedTraces(i simulator.Injector, isHolderStopped bool) {
 	requireCount(i, newEventCount(childName), traceCount)
 }
 
-// loseShardsBesideStoppedLog destroys the disks of a row shard after a round has taken a batch, which the log of a stopped
-// follower still has. With isPartial other shards survive, and the batch has rows in each.
-func loseShardsBesideStoppedLog(i simulator.Injector, isPartial bool) {
+// lostShardCase is lostStorageCase for shards.
+type lostShardCase struct {
+	// isPartial lets other shards survive. The batch has rows in each.
+	isPartial                   bool
+	isSpilled, isHolderReplaced bool
+	// isLogLost also destroys the other collectors. The follower stops before it hears of the commit.
+	isLogLost bool
+}
+
+// run destroys the disks of a row shard after a round has taken a batch, which the log of a stopped
+// follower still has.
+func (c lostShardCase) run(i simulator.Injector) {
+	isPartial := c.isPartial
 	if isPartial {
 		for range 2 {
 			i.AddMachine([]cluster.Role{cluster.RoleStorage, cluster.RoleQuery})
@@ -222,18 +253,35 @@ func loseShardsBesideStoppedLog(i simulator.Injector, isPartial bool) {
 		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), verify.SubjectKey+"="+getResentSubject(number).Value)
 		rows = append(rows, record.Row{Signal: record.Logs, Time: 1, Name: []byte(eventName), Body: body})
 	}
-	deliverLogsTo(i, leader, eventName, rows)
-	i.Sleep(300 * time.Millisecond)
-	startHolder := follower.HoldDown(simulator.StopKill)
-	i.Sleep(40 * time.Second)
+	endStall := stallStorage(i, c.isSpilled)
+	if c.isLogLost {
+		// The batch then needs the follower.
+		endStall = removeMachine(removeMachine(i.ListMachinesWithRole(cluster.RoleCollector), leader), follower)[0].HoldDown(simulator.StopKill)
+	}
+	if deliverLogsTo(i, leader, eventName, rows); !c.isLogLost {
+		i.Sleep(300 * time.Millisecond)
+	}
+	startHolder := stopHolder(i, follower, c.isSpilled)
+	endStall()
+	if i.Sleep(40 * time.Second); c.isHolderReplaced {
+		replaceStoppedLog(i)
+	}
 	description := i.WaitForCluster("the nodes", func(*client.Cluster) bool { return true })
 	lost := slices.DeleteFunc(i.ListMachinesWithRole(cluster.RoleStorage), func(m *simulator.Machine) bool { return !hasText(i, m, datadir.Shards, eventName) })
 	if isPartial {
 		windows := readNewestLayout(i).Windows
-		holders := windows[len(windows)-1].Shards[layout.RowShard][0].Holders
+		shards := windows[len(windows)-1].Shards[layout.RowShard]
+		holders := shards[0].Holders
+		// A storage replica must survive with the outcome of the batch.
+		for index := 1; c.isLogLost && slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return id.String() == description.Partitions[0].Storage[0].NodeID }); index++ {
+			holders = shards[index].Holders
+		}
 		lost = slices.DeleteFunc(lost, func(m *simulator.Machine) bool {
 			return !slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return id.String() == simulator.FindNodeID(description, m.Name) })
 		})
+	}
+	if c.isLogLost {
+		lost = append(lost, removeMachine(i.ListMachinesWithRole(cluster.RoleCollector), follower)...)
 	}
 	restorePower, removedDisks := i.RemoveDisks(lost)
 	restorePower()
@@ -254,7 +302,7 @@ func loseShardsBesideStoppedLog(i simulator.Injector, isPartial bool) {
 
 // loseShardsOfErasedTrace destroys every shard while the log of a stopped follower has a trace with two people and
 // an unnamed record. One of them was erased before the loss. Only the record of the other must return.
-func loseShardsOfErasedTrace(i simulator.Injector) {
+func loseShardsOfErasedTrace(i simulator.Injector, c lostShardCase) {
 	i.Sleep(20 * time.Second)
 	i.WaitUntilRepaired()
 	leader, follower := findLogMachines(i)
@@ -266,10 +314,14 @@ func loseShardsOfErasedTrace(i simulator.Injector) {
 		return record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, 3}, Time: 1, Name: []byte(eventName), Body: body}
 	}
 	erased, other := getResentSubject(0), getResentSubject(1)
+	endStall := stallStorage(i, c.isSpilled)
 	deliverLogsTo(i, leader, eventName, []record.Row{newRow(erased.Key + "=" + erased.Value), newRow(other.Key + "=" + other.Value), newRow("child")})
 	i.Sleep(300 * time.Millisecond)
-	startHolder := follower.HoldDown(simulator.StopKill)
-	i.Sleep(20 * time.Second)
+	startHolder := stopHolder(i, follower, c.isSpilled)
+	endStall()
+	if i.Sleep(20 * time.Second); c.isHolderReplaced {
+		replaceStoppedLog(i)
+	}
 	simulator.RuleChange{Injector: i}.FileErasure(erased)
 	i.RecordErasureRequest(erased.Value)
 	i.Sleep(20 * time.Second)
@@ -399,7 +451,6 @@ func eraseDuringReturnOfLog(i simulator.Injector) {
 }
 
 func init() {
-	knownIssues["lost-storage-beside-a-replaced-log"] = "a replaced log replica is destroyed with the last copy of its batches"
 	for name, run := range map[string]func(simulator.Injector){
 		"retry-before-the-return-of-a-log":   func(i simulator.Injector) { retryBeforeReturnOfLog(i, true) },
 		"delayed-return-of-a-log":            func(i simulator.Injector) { retryBeforeReturnOfLog(i, false) },
@@ -414,18 +465,33 @@ func init() {
 			},
 		}
 	}
-	scenarios["lost-shards-of-an-erased-trace"] = simulator.Scenario{
-		HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true, Run: loseShardsOfErasedTrace,
-		Configure: func(c *config.Config) {
-			configureShortWindows(c)
-			configureOnePartition(c)
-			c.Window, c.LinkHorizon = time.Hour, 12*time.Hour
-		},
-	}
-	for name, isPartial := range map[string]bool{"lost-shards-beside-a-stopped-log": false, "lost-shard-beside-a-stopped-log": true} {
+	for name, lost := range map[string]lostShardCase{
+		"lost-shards-of-an-erased-trace":                   {},
+		"lost-shards-of-an-erased-trace-in-a-spill":        {isSpilled: true},
+		"lost-shards-of-an-erased-trace-in-a-replaced-log": {isHolderReplaced: true},
+	} {
 		scenarios[name] = simulator.Scenario{
-			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true, HasSmallTasks: isPartial,
-			Run: func(i simulator.Injector) { loseShardsBesideStoppedLog(i, isPartial) },
+			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true,
+			Run: func(i simulator.Injector) { loseShardsOfErasedTrace(i, lost) },
+			Configure: func(c *config.Config) {
+				configureShortWindows(c)
+				configureOnePartition(c)
+				c.Window, c.LinkHorizon = time.Hour, 12*time.Hour
+			},
+		}
+	}
+	for name, lost := range map[string]lostShardCase{
+		"lost-shards-beside-a-stopped-log":     {},
+		"lost-shards-beside-a-stopped-spill":   {isSpilled: true},
+		"lost-shards-beside-a-replaced-log":    {isHolderReplaced: true},
+		"lost-shard-beside-a-stopped-log":      {isPartial: true},
+		"lost-shard-beside-a-stopped-spill":    {isPartial: true, isSpilled: true},
+		"lost-shard-beside-a-replaced-log":     {isPartial: true, isHolderReplaced: true},
+		"lost-shard-beside-a-replaced-spill":   {isPartial: true, isSpilled: true, isHolderReplaced: true},
+		"lost-shard-beside-the-tail-of-a-seed": {isPartial: true, isLogLost: true},
+	} {
+		scenarios[name] = simulator.Scenario{
+			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true, HasSmallTasks: lost.isPartial, Run: lost.run,
 			Configure: func(c *config.Config) {
 				configureShortWindows(c)
 				configureOnePartition(c)
@@ -452,8 +518,12 @@ func init() {
 		"lost-storage-beside-an-erased-log":   {isHolderStopped: true, isErased: true},
 		"lost-storage-beside-a-stale-leader":  {isHolderStopped: true, hasStaleLeader: true},
 
-		"lost-storage-beside-restarted-controllers": {isHolderStopped: true, restartsControllers: true},
-		"lost-storage-beside-another-erased-batch":  {isHolderStopped: true, erasesOtherBatch: true},
+		"lost-storage-beside-a-stopped-spill":        {isHolderStopped: true, isSpilled: true},
+		"lost-storage-beside-an-erased-spill":        {isHolderStopped: true, isSpilled: true, isErased: true},
+		"lost-storage-beside-a-replaced-spill":       {isHolderStopped: true, isSpilled: true, isHolderReplaced: true},
+		"lost-storage-beside-an-erased-replaced-log": {isHolderStopped: true, isHolderReplaced: true, isErased: true},
+		"lost-storage-beside-restarted-controllers":  {isHolderStopped: true, restartsControllers: true},
+		"lost-storage-beside-another-erased-batch":   {isHolderStopped: true, erasesOtherBatch: true},
 	} {
 		scenarios[name] = simulator.Scenario{
 			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: lost.run,

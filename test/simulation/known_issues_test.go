@@ -18,9 +18,6 @@ var intermittentIssues = []struct {
 }{{
 	name: "a failed run omits records with a trace if the window after their lost one survives", scenarioNames: []string{"last-copy-in-a-failed-round-before-a-surviving-window"},
 	failurePattern: regexp.MustCompile(`FAILURE: history, which starts at [^ ]+ \[missing_record: `),
-}, {
-	name: "after an outage of all nodes, the logs do not return every batch of lost storage", scenarioNames: []string{"replaced-copy-returns-without-a-leader"},
-	failurePattern: regexp.MustCompile(`FAILURE: history, which starts at [^ ]+ \[missing_record: `),
 }}
 
 // expectKnownIssue skips t if events, the log of a failed run of scenarioName, shows one of intermittentIssues and no other failure.

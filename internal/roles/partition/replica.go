@@ -76,6 +76,7 @@ func (h *Host) openReplica(partition *cluster.Partition, registration cluster.Re
 	}
 	r := h.newReplica(partition, registration.Epoch, table, tableThrough, segments)
 	r.overwrites, err = recovery.OpenOverwriteRepair(r.log, directory, segments, h.Resender)
+	r.spill.OnDrop = r.overwrites.KeepDroppedBatches
 	r.comparer = recovery.NewComparer(r.log, r.table, r.overwrites)
 	r.divergence = recovery.NewDivergenceRepair(r.comparer, segments, h.Resender)
 	initial := state.NewInitial(partition)

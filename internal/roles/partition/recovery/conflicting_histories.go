@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -53,11 +52,7 @@ func (r Resender) resendConflictingBatch(ctx context.Context, log *raftlog.Log, 
 			return err
 		}
 	}
-	rows := slices.DeleteFunc(slices.Clone(batch.Rows), func(row record.Row) bool { return row.Signal == record.Links })
-	if len(rows) == 0 {
-		return nil
-	}
-	return r.returnRows(ctx, log, log.GetPlacement(), batch.Offset, rows, arrivalSeconds)
+	return r.returnRows(ctx, log, log.GetPlacement(), batch.Offset, batch.Rows, arrivalSeconds)
 }
 
 func (r Resender) resendConflictingEntry(ctx context.Context, log *raftlog.Log, entry entryCopy) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
@@ -27,21 +28,36 @@ type DiscardedReplica struct {
 	OpenSpill               func() (*store.Store, error)
 	Resender                Resender
 
-	// These let ResendBatches continue after an error.
+	storage *storageWatch
+	// waitsUnder, unless nil, is the partition for whose recoveries the files are resent. It saves their read during an outage.
+	waitsUnder *cluster.Partition
+	// These let ResendBatches continue after an error, unless the partition has had another loss than those of losses.
+	losses                                   []cluster.OffsetRange
 	finishedEntryCount                       int
 	spillResentThrough, recordsResentThrough logpos.Offset
 }
 
 // ResendBatches returns nil once the leader has every batch of d that a recovery may have lost.
-// It fails without a leader, because a recovery may follow.
-func (d *DiscardedReplica) ResendBatches(ctx context.Context) error {
+// It fails without a leader, and while storage or a shard is missing, because a recovery may follow.
+func (d *DiscardedReplica) ResendBatches(ctx context.Context) (err error) {
+	if d.storage == nil {
+		d.storage = newStorageWatch(d.Log)
+	}
+	d.storage.observeStorage(d.Log.GetPlacement())
+	d.storage.observeShards(d.Log.Layouts.Layout().Windows)
 	recovered, leaderError := readRecoveredLog(ctx, d.Log)
 	if leaderError != nil && !d.isLeaderFollowed(ctx) {
 		return leaderError
 	}
+	storageError := d.checkStorage(ctx, leaderError == nil)
 	partition := d.Log.GetPlacement()
-	if partition.LogRecoveryCount == 0 {
+	losses := listLosses(partition)
+	if storageError != nil && d.waitsUnder != nil && d.waitsUnder.LogRecoveryCount == partition.LogRecoveryCount && slices.Equal(losses, d.losses) {
+		return storageError
+	} else if d.waitsUnder = nil; storageError == nil && partition.LogRecoveryCount == 0 && len(losses) == 0 {
 		return nil
+	} else if !slices.Equal(losses, d.losses) {
+		d.losses, d.finishedEntryCount, d.spillResentThrough = losses, 0, 0
 	}
 	entries, recoveryCount, err := readLogCopies(d.Log, d.LogDirectory)
 	if err != nil {
@@ -49,14 +65,74 @@ func (d *DiscardedReplica) ResendBatches(ctx context.Context) error {
 	}
 	file := overwrittenFile{fs: d.Log.Env.FS, logger: d.Log.Logger, directory: d.Directory}
 	overwritten, err := file.readEntries()
-	switch {
-	case err != nil || recoveryCount >= partition.LogRecoveryCount && len(overwritten) == 0:
+	if err != nil {
 		return err
-	case leaderError != nil:
-		return leaderError
 	}
-	if err := d.resendConflictingRecords(ctx, recovered); err != nil {
-		return err
+	spill, err := d.OpenSpill()
+	var spilled []cluster.OffsetRange
+	if err == nil {
+		defer func() { err = errors.Join(err, spill.Close()) }()
+		spilled = transfer.ListIntactOffsets(spill)
+	} else {
+		d.Log.Logger.Error("the spill of the released log replica cannot be opened, and is not resent", "error", err)
+	}
+	hasBatches := len(spilled) > 0 || slices.ContainsFunc(slices.Concat(entries, overwritten), hasContent)
+	hasLostBatches := slices.ContainsFunc(slices.Concat(entries, overwritten), func(entry entryCopy) bool { return hasLostRows(partition, entry.Offset) }) ||
+		slices.ContainsFunc(spilled, func(offsets cluster.OffsetRange) bool {
+			return slices.ContainsFunc(losses, func(lost cluster.OffsetRange) bool { return store.Range(lost).Overlaps(store.Range(offsets)) })
+		})
+	precedesRecovery := recoveryCount < partition.LogRecoveryCount || partition.LogRecoveryCount > 0 && len(overwritten) > 0
+	if precedesRecovery || hasLostBatches {
+		if leaderError != nil {
+			return leaderError
+		} else if !slices.Equal(listLosses(recovered.partition), losses) {
+			return errors.New("a recovery has declared a loss during the comparison with the leader")
+		} else if err := d.resendCopies(ctx, recovered, entries, overwritten, spill, spilled, precedesRecovery); err != nil {
+			return err
+		}
+	}
+	if hasBatches && storageError != nil {
+		d.waitsUnder = partition
+		return storageError
+	}
+	return nil
+}
+
+func hasContent(entry entryCopy) bool {
+	decoded, err := logentry.Decode(entry.Data)
+	return err == nil && decoded.HasContent()
+}
+
+// checkStorage fails unless storage and the shards have what the log has left to them. With hasLeader it asks the leader how much that is.
+func (d *DiscardedReplica) checkStorage(ctx context.Context, hasLeader bool) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var durable logpos.Offset
+	if hasLeader {
+		// After an error, any storage replica that responds suffices.
+		_ = d.Log.Router.CallLeader(ctx, d.Log.Partition, func(ctx context.Context, leader cluster.NodeID) error {
+			ctx, cancel := context.WithTimeout(ctx, voterTimeout)
+			defer cancel()
+			if description, err := (transfer.SourceReplica{Transport: d.Log.Transport, Kind: transfer.Spill, Node: leader, Partition: d.Log.Partition}).Describe(ctx); err == nil {
+				durable = description.Start
+			}
+			return nil
+		})
+	}
+	if _, isAvailable := d.storage.findStoredOffset(ctx, d.Log.GetPlacement(), durable); !isAvailable || !d.storage.areShardsAvailable() {
+		return errStorageUnavailable
+	}
+	return nil
+}
+
+// resendCopies resends the lost batches of d, and with precedesRecovery those that a recovery of the log may lack.
+func (d *DiscardedReplica) resendCopies(ctx context.Context, recovered recoveredLog, entries, overwritten []entryCopy,
+	spill *store.Store, spilled []cluster.OffsetRange, precedesRecovery bool,
+) error {
+	if precedesRecovery {
+		if err := d.resendConflictingRecords(ctx, recovered); err != nil {
+			return err
+		}
 	}
 	// A committed batch precedes the attempts that may have lost its ID to it.
 	var uncommitted []entryCopy
@@ -67,14 +143,28 @@ func (d *DiscardedReplica) ResendBatches(ctx context.Context) error {
 		}
 		return !entry.IsCommitted
 	})
-	if err := d.resendSpill(ctx, recovered, isLogged); err != nil {
-		return err
+	// The rows of a diverged spill are not those that its offsets have lost.
+	hasDiverged := slices.ContainsFunc(entries, func(entry entryCopy) bool {
+		term := recovered.terms.FindTerm(entry.Offset)
+		return term.Number != 0 && term.Number != entry.Term
+	})
+	for _, offsets := range spilled {
+		if err := d.resendSpill(ctx, recovered, spill, offsets, isLogged, hasDiverged); err != nil {
+			return err
+		}
 	}
 	for entries = slices.Concat(entries, uncommitted, overwritten); d.finishedEntryCount < len(entries); d.finishedEntryCount++ {
-		if entry := entries[d.finishedEntryCount]; partitionrpc.GetRecoveryCount(entry.Offset) < recovered.partition.LogRecoveryCount {
-			if err := d.Resender.resendEntryCopy(ctx, d.Log, recovered, entry); err != nil {
-				return err
+		var err error
+		entry := entries[d.finishedEntryCount]
+		if term := recovered.terms.FindTerm(entry.Offset); partitionrpc.GetRecoveryCount(entry.Offset) < recovered.partition.LogRecoveryCount {
+			if precedesRecovery {
+				err = d.Resender.resendEntryCopy(ctx, d.Log, recovered, entry)
 			}
+		} else if hasLostRows(recovered.partition, entry.Offset) && (term.Number == 0 || term.Number == entry.Term && entry.Offset <= recovered.through) {
+			err = d.Resender.resendLostEntry(ctx, d.Log, recovered.partition, entry, term)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -93,54 +183,38 @@ func (d *DiscardedReplica) isLeaderFollowed(ctx context.Context) bool {
 	})
 }
 
-var errRangeFinished = errors.New("the range is finished")
-
-// resendSpill is resendEntryCopy for the intact segments of the spill, without the offsets in isLogged.
-func (d *DiscardedReplica) resendSpill(ctx context.Context, recovered recoveredLog, isLogged map[logpos.Offset]bool) (err error) {
-	spill, err := d.OpenSpill()
-	if err != nil {
-		d.Log.Logger.Error("the spill of the released log replica cannot be opened, and is not resent", "error", err)
-		return nil
-	}
-	defer func() { err = errors.Join(err, spill.Close()) }()
-	for _, offsets := range transfer.ListIntactOffsets(spill) {
-		recoveryCount := partitionrpc.GetRecoveryCount(offsets.Through)
-		if recoveryCount >= recovered.partition.LogRecoveryCount {
-			continue
-		}
-		after := recovered.getKeptOffset(recoveryCount)
-		for _, lost := range slices.Concat(recovered.partition.LostBatches, recovered.partition.ConflictingBatches) {
-			if lost.Through > offsets.After {
-				after = min(after, lost.After)
-			}
-		}
-		if after = max(after, offsets.After, partitionrpc.GetRecoveryOffset(offsets.Through), d.spillResentThrough); after >= offsets.Through {
-			continue
-		}
-		if err := spill.ForEachBatch(ctx, after, func(offset logpos.Offset, rows []record.Row) error {
-			if len(rows) > 0 && !isLogged[offset] {
-				if err := d.resendSpilledBatch(ctx, recovered, offset, rows); err != nil {
-					return err
-				}
-			}
-			if d.spillResentThrough = offset; offset >= offsets.Through {
-				return errRangeFinished
-			}
-			return nil
-		}); err != nil && !errors.Is(err, errRangeFinished) {
-			return err
+// resendSpill is resendEntryCopy for offsets, an intact range of spill, without those in isLogged.
+func (d *DiscardedReplica) resendSpill(ctx context.Context, recovered recoveredLog, spill *store.Store, offsets cluster.OffsetRange, isLogged map[logpos.Offset]bool, hasDiverged bool) error {
+	after := recovered.getKeptOffset(partitionrpc.GetRecoveryCount(offsets.Through))
+	for _, lost := range listLosses(recovered.partition) {
+		if lost.Through > offsets.After {
+			after = min(after, lost.After)
 		}
 	}
-	return nil
+	offsets.After = max(after, offsets.After, d.spillResentThrough)
+	return forEachSpilledBatch(ctx, spill, offsets, func(offset logpos.Offset, rows []record.Row) (err error) {
+		if !isLogged[offset] {
+			err = d.resendSpilledBatch(ctx, recovered, offset, rows, hasDiverged)
+		}
+		if err == nil {
+			d.spillResentThrough = offset
+		}
+		return err
+	})
 }
 
-func (d *DiscardedReplica) resendSpilledBatch(ctx context.Context, recovered recoveredLog, offset logpos.Offset, rows []record.Row) error {
+func (d *DiscardedReplica) resendSpilledBatch(ctx context.Context, recovered recoveredLog, offset logpos.Offset, rows []record.Row, hasDiverged bool) error {
 	isAbsent := recovered.isDeclaredLost(offset) || recovered.isBeyondSeed(offset)
-	isConflicting := recovered.isConflicting(offset, isAbsent)
-	if !isConflicting && (!isAbsent && recovered.isKept(entryCopy{Offset: offset, IsCommitted: true}) || recovered.mayDuplicate(offset, isAbsent)) {
+	isConflicting, committed := recovered.isConflicting(offset, isAbsent), entryCopy{Offset: offset, IsCommitted: true}
+	isPartlyLost := !isAbsent && !isConflicting && !hasDiverged && recovered.isPartlyLost(committed)
+	if !isConflicting && !isPartlyLost && (!isAbsent && recovered.isKept(committed) || recovered.mayDuplicate(offset, isAbsent)) {
 		return nil
 	}
 	batch := &protocol.LostBatch{Partition: d.Log.Partition, Offset: offset, Source: protocol.FromDivergedLog, Rows: rows}
+	// The holders of a log entry derive the ID of a batch without a record from its term.
+	if recovered.isKept(committed) && !hasDiverged {
+		batch.TermNumber = recovered.terms.FindTerm(offset).Number
+	}
 	err := idempotency.NewTable(d.Log.Database, d.Log.Epoch).ForEachRecord(offset-1, offset, func(logged *idempotency.LoggedRecord) bool {
 		batch.Record = new(logged.Record)
 		if !isConflicting {
@@ -151,12 +225,14 @@ func (d *DiscardedReplica) resendSpilledBatch(ctx context.Context, recovered rec
 	if err != nil && !d.Log.Database.IsDamaged() {
 		return err
 	}
-	if batch.Record == nil && !isAbsent && !isConflicting || batch.Record != nil && hasExpired(d.Log, batch.Record) {
+	if batch.Record == nil && !isAbsent && !isConflicting && !isPartlyLost || batch.Record != nil && hasExpired(d.Log, batch.Record) {
 		return nil
 	}
 	arrivalSeconds := cmp.Or(batch.Record, &idempotency.Record{}).ArrivalSeconds
 	if isConflicting {
 		return d.Resender.resendConflictingBatch(ctx, d.Log, batch, arrivalSeconds)
+	} else if isPartlyLost {
+		return d.Resender.returnRows(ctx, d.Log, recovered.partition, offset, rows, arrivalSeconds)
 	}
 	return d.Resender.resendCopy(ctx, d.Log, batch, arrivalSeconds)
 }

@@ -87,7 +87,11 @@ func (r Resender) resendCopy(ctx context.Context, log *raftlog.Log, batch *proto
 	if !slices.ContainsFunc(partition.LostBatches, func(lost cluster.OffsetRange) bool {
 		return lost.After == 0 && lost.Through != partition.LostThrough && lost.Contains(batch.Offset)
 	}) {
-		return r.Resend(ctx, batch)
+		response, err := r.resendBatch(ctx, batch)
+		if err != nil {
+			return err
+		}
+		return r.returnReplayedRows(ctx, log, batch, restoreStoredOffset(response), arrivalSeconds)
 	}
 	rows, err := omitErasedByOwner(log, batch.Rows, arrivalSeconds)
 	if err != nil {

@@ -3,9 +3,11 @@ package recovery
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
@@ -44,10 +46,32 @@ func (r Resender) returnLostRows(ctx context.Context, log *raftlog.Log, partitio
 	return r.returnRows(ctx, log, partition, entry.Offset, batch.Rows, decoded.Record.ArrivalSeconds)
 }
 
-func (r Resender) returnRows(ctx context.Context, log *raftlog.Log, partition *cluster.Partition, offset logpos.Offset, rows []record.Row, arrivalSeconds uint64) error {
+// returnReplayedRows is returnRows for batch if response, which may be nil, shows that it was committed at its offset. Its holder may not know that.
+func (r Resender) returnReplayedRows(ctx context.Context, log *raftlog.Log, batch *protocol.LostBatch, response *protocol.AppendResponse, arrivalSeconds uint64) error {
+	if response == nil || batch.Record == nil || !response.Replayed || response.PartialLossCount == 0 || response.Partition != batch.Partition || response.Offset != batch.Offset {
+		return nil
+	}
 	restorer := r.GetRestorer()
 	if restorer == nil {
-		return errors.New("the node cannot read the stored rows yet")
+		return errNoRestorer
+	}
+	// A batch with a position entry has been resent, and its rows are at another offset.
+	if _, err := restorer.lookUpID(ctx, derivePositionID(batch.Record.ID, batch.Partition, batch.Offset)); !status.Is(err, status.NotFound) {
+		return err
+	}
+	return r.returnRows(ctx, log, log.GetPlacement(), batch.Offset, batch.Rows, arrivalSeconds)
+}
+
+var errNoRestorer = errors.New("the node cannot read the stored rows yet")
+
+// returnRows stores those of rows, a copy in log of the batch at offset, that a partial loss of partition has taken. It ignores link rows.
+func (r Resender) returnRows(ctx context.Context, log *raftlog.Log, partition *cluster.Partition, offset logpos.Offset, rows []record.Row, arrivalSeconds uint64) error {
+	if rows = slices.DeleteFunc(slices.Clone(rows), func(row record.Row) bool { return row.Signal == record.Links }); len(rows) == 0 {
+		return nil
+	}
+	restorer := r.GetRestorer()
+	if restorer == nil {
+		return errNoRestorer
 	}
 	rows, err := omitErasedByOwner(log, rows, arrivalSeconds)
 	if err != nil {

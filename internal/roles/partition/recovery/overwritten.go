@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -31,20 +30,21 @@ type OverwriteRepair struct {
 	resender    Resender
 	// spill keeps the links of the records that scrubEntries removes.
 	spill *store.Store
-	// storageDownAt is the last time at which every storage node was known to be down, or that of the opening.
-	storageDownAt atomic.Pointer[time.Time]
-	// shardDownAt, unless nil, is the last time at which every holder of a row shard was known to be down.
-	shardDownAt atomic.Pointer[time.Time]
-	keptLinks   keptLinks
+	// openedSpillThrough is the end of the spill at the opening.
+	openedSpillThrough logpos.Offset
+	storage            *storageWatch
+	keptLinks          keptLinks
 }
 
 // OpenOverwriteRepair loads the overwritten entries of the replica in directory.
 func OpenOverwriteRepair(log *raftlog.Log, directory string, spill *store.Store, resender Resender) (*OverwriteRepair, error) {
-	o := &OverwriteRepair{log: log, spill: spill, resender: resender}
-	o.storageDownAt.Store(new(time.Now()))
+	o := &OverwriteRepair{log: log, spill: spill, resender: resender, storage: newStorageWatch(log)}
+	if spill != nil {
+		o.openedSpillThrough = spill.Status().Through
+	}
 	err := o.Uncommitted.loadEntries(overwrittenFile{fs: log.Env.FS, logger: log.Logger, directory: directory})
 	if o.HasEntries() {
-		o.shardDownAt.Store(new(time.Now())) // The file may have backups.
+		o.storage.shardDownAt.Store(new(time.Now())) // The file may have backups.
 	}
 	return o, err
 }
@@ -128,12 +128,20 @@ func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finished []ent
 	ctx, cancel := context.WithTimeout(o.log.Context, callTimeout)
 	defer cancel()
 	placement, frontier := o.log.GetPlacement(), o.log.Layouts.Layout().GetFrontier(o.log.Partition)
-	isStorageAvailable, areShardsAvailable := sync.OnceValue(func() bool { return o.isStorageAvailable(ctx, placement) }), sync.OnceValue(o.areShardsAvailable)
+	o.log.Mutex.Lock()
+	durable := o.log.State.Durable
+	o.log.Mutex.Unlock()
+	// durable can be stale after a restart, so the stored offset is compared with that of each entry.
+	getStoredOffset := sync.OnceValue(func() logpos.Offset {
+		stored, _ := o.storage.findStoredOffset(ctx, placement, durable)
+		return stored
+	})
+	areShardsAvailable := sync.OnceValue(o.storage.areShardsAvailable)
 	// The controllers may not have found the holders of a shard down yet, which can be the nodes of the storage replicas.
 	isConfirmed := func(offset logpos.Offset) bool {
-		return isStorageAvailable() && (offset > frontier || areShardsAvailable())
+		return offset <= getStoredOffset() && (offset > frontier || areShardsAvailable())
 	}
-	// This is the usual start of a replica, which needs no leader.
+	// This is the usual start of an idle replica, which needs no leader.
 	if !slices.ContainsFunc(entries, func(entry entryCopy) bool {
 		return !entry.isBackup || hasLostRows(placement, entry.Offset) || !isConfirmed(entry.Offset)
 	}) {
@@ -159,7 +167,7 @@ func (o *OverwriteRepair) resendOverwritten(entries []entryCopy) (finished []ent
 		// A log that has forgotten the term has been without the replica for long.
 		if term := history.Terms.FindTerm(logEntry.Offset); term.Number == 0 || term.Number == logEntry.Term && logEntry.Offset <= history.Through {
 			if hasLostRows(placement, logEntry.Offset) {
-				return o.resendLostEntry(ctx, placement, logEntry, term.Number != 0)
+				return o.resender.resendLostEntry(ctx, o.log, placement, logEntry, term)
 			} else if o.mayBeOnlyInStorage(logEntry.Offset, history.Through) && !isConfirmed(logEntry.Offset) {
 				return errStorageUnavailable
 			}

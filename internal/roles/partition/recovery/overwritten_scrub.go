@@ -21,6 +21,15 @@ func (o *OverwriteRepair) scrubEntries() error {
 	if o.Uncommitted.LimitStamp(view.Stamp()) == view.Stamp() {
 		return nil
 	}
+	scrubbed, err := o.filterEntries(view, entries)
+	if err != nil {
+		return err
+	}
+	return o.Uncommitted.replaceEntries(entries, scrubbed, view.Stamp())
+}
+
+// filterEntries returns entries without what view erases, once the spill has stored the links of that.
+func (o *OverwriteRepair) filterEntries(view *tombstone.View, entries []entryCopy) ([]entryCopy, error) {
 	getOwners := sync.OnceValue(func() map[record.TraceDigest][]record.Owner { return collectOwners(view, entries) })
 	findOwners := func(trace record.TraceDigest) []record.Owner { return getOwners()[trace] }
 	scrubbed := slices.Clone(entries)
@@ -28,24 +37,24 @@ func (o *OverwriteRepair) scrubEntries() error {
 	for index, entry := range entries {
 		data, err := filterEntry(view, entry.Data)
 		if err != nil {
-			return err
+			return nil, err
 		} else if data == nil {
 			continue
 		}
 		if err := logentry.DecodeRows(&rows, entry.Data); err != nil {
-			return err
+			return nil, err
 		}
 		if err := o.spill.DeriveLinks(view, rows.Rows, findOwners); err != nil {
-			return err
+			return nil, err
 		}
 		scrubbed[index].Data = data
 	}
 	if !areIdentical(entries, scrubbed) {
 		if err := o.spill.StoreDerivedLinks(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return o.Uncommitted.replaceEntries(entries, scrubbed, view.Stamp())
+	return scrubbed, nil
 }
 
 // filterEntry returns the log entry data without what view erases, or nil if that is nothing.

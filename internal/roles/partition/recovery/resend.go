@@ -38,30 +38,36 @@ type Resender struct {
 
 // Resend stores batch and counts its drops once, however many of its holders resend it. An acknowledged batch keeps its first response.
 func (r Resender) Resend(ctx context.Context, batch *protocol.LostBatch) error {
+	_, err := r.resendBatch(ctx, batch)
+	return err
+}
+
+// resendBatch is Resend. It returns the response for the rows of batch, or nil if their ID is another batch's or none were sent.
+func (r Resender) resendBatch(ctx context.Context, batch *protocol.LostBatch) (*protocol.AppendResponse, error) {
 	if batch.Record != nil && batch.Record.IsBinding() {
-		return r.resendBinding(ctx, batch.Record)
+		return nil, r.resendBinding(ctx, batch.Record)
 	}
 	// The drops have an ID of their own, because a retry or the resend of a segment may store the rows first.
 	if len(batch.Drops) > 0 {
 		empty := protocol.AppendRequest{Signal: record.Traces, ID: protocol.DeriveIDInSlot(deriveResentID(batch), "drops")}
 		if err := r.sendRequest(ctx, &protocol.ResendRequest{Batch: empty, Drops: batch.Drops}); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if !hasRowsOrResponse(batch) {
-		return nil
+		return nil, nil
 	}
 	request := newResendRequest(batch)
-	switch err := r.sendRequest(ctx, request); {
+	switch response, err := r.callLeader(ctx, request); {
 	case request.IsOverwritten && (status.Is(err, status.Conflict) || status.Is(err, status.TooLarge)):
-		return nil
+		return nil, nil
 	case request.Record == nil || !status.Is(err, status.Conflict):
-		return err
+		return response, err
 	}
 	// Another batch has taken the ID since.
 	renamed := *request
 	renamed.Batch.ID, renamed.Record = deriveResentID(batch), nil
-	return r.sendRequest(ctx, &renamed)
+	return nil, r.sendRequest(ctx, &renamed)
 }
 
 func (r Resender) resendBinding(ctx context.Context, binding *idempotency.Record) error {

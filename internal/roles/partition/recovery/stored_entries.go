@@ -3,16 +3,16 @@ package recovery
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/platform"
-	"github.com/torvik/tombline/internal/replication/transfer"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
+	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
 	"github.com/torvik/tombline/internal/stores/idempotency"
 )
@@ -23,8 +23,6 @@ import (
 
 const (
 	storagePollInterval = time.Second
-	// downDetectionTimeout exceeds the time in which the controllers find a node down.
-	downDetectionTimeout = 30 * time.Second
 	// recentWindowCount windows can have the batches of a running log.
 	recentWindowCount = 2
 )
@@ -50,7 +48,7 @@ func (o *OverwriteRepair) KeepLoggedBatches(logDirectory string) error {
 	for index := range entries {
 		entries[index].isBackup = true
 	}
-	o.observeShards(o.log.Layouts.Layout().Windows)
+	o.storage.observeShards(o.log.Layouts.Layout().Windows)
 	// The replica acknowledges the erasures of its checkpoint under this lock, and no entry of the files before it may return
 	// to the disk (I7). The offset does not identify those: a replaced entry of such a file can have any.
 	o.log.Mutex.Lock()
@@ -65,86 +63,27 @@ func (o *OverwriteRepair) KeepLoggedBatches(logDirectory string) error {
 }
 
 // RunStorageWatch calls KeepLoggedBatches whenever the last storage node of the partition, or the last holder of a recent shard, has gone down,
-// and after each loss that a recovery declares.
+// and after each loss that a recovery declares. It then also keeps the lost batches of the spill.
 func (o *OverwriteRepair) RunStorageWatch(logDirectory string) {
-	listLosses := func(placement *cluster.Partition) []cluster.OffsetRange {
-		return slices.Concat(placement.LostBatches, placement.PartlyLostBatches)
-	}
 	knownLosses := listLosses(o.log.GetPlacement())
+	var spillLosses []cluster.OffsetRange
 	for isKept := false; platform.Sleep(o.log.Context, storagePollInterval) == nil; {
 		o.keptLinks.removeExpiredRows()
 		placement := o.log.GetPlacement()
-		if losses := listLosses(placement); !slices.Equal(losses, knownLosses) && o.KeepLoggedBatches(logDirectory) == nil {
+		losses := listLosses(placement)
+		if !slices.Equal(losses, knownLosses) && o.KeepLoggedBatches(logDirectory) == nil {
 			knownLosses = losses
 		}
-		isDown := !o.hasRunningStorageNode(placement)
-		if isDown {
-			o.storageDownAt.Store(new(time.Now()))
+		// KeepDroppedBatches tries again after an error.
+		if !slices.Equal(losses, spillLosses) {
+			spillLosses, _ = losses, o.keepLostSpill(placement, math.MaxUint64)
 		}
+		isDown := o.storage.observeStorage(placement)
 		windows := o.log.Layouts.Layout().Windows
-		isDown = o.observeShards(windows[max(len(windows)-recentWindowCount, 0):]) || isDown
+		isDown = o.storage.observeShards(windows[max(len(windows)-recentWindowCount, 0):]) || isDown
 		// A truncation can fail the read.
 		isKept = isDown && (isKept || o.KeepLoggedBatches(logDirectory) == nil)
 	}
-}
-
-// observeShards reports whether all holders of a row shard of windows are down, and records the time if so.
-func (o *OverwriteRepair) observeShards(windows []*layout.Window) (isDown bool) {
-	runningNodes := map[cluster.NodeID]bool{}
-	nodes := o.log.View.Map().Nodes
-	for index := range nodes {
-		if node := &nodes[index]; node.HasRole(cluster.RoleStorage) && !node.Decommissioned && !o.log.View.IsDown(node.ID) {
-			runningNodes[node.ID] = true
-		}
-	}
-	isDown = slices.ContainsFunc(windows, func(window *layout.Window) bool {
-		return !window.IsEmpty() && slices.ContainsFunc(window.Shards[layout.RowShard], func(shard layout.Shard) bool {
-			return !shard.IsLost && !slices.ContainsFunc(shard.Holders, func(holder cluster.NodeID) bool { return runningNodes[holder] })
-		})
-	})
-	if isDown {
-		o.shardDownAt.Store(new(time.Now()))
-	}
-	return isDown
-}
-
-// areShardsAvailable reports whether every row shard has had a running holder for downDetectionTimeout. That outlasts
-// a failover of the controllers, and the time between the layout and the cluster map of a recovery.
-func (o *OverwriteRepair) areShardsAvailable() bool {
-	o.observeShards(o.log.Layouts.Layout().Windows)
-	downAt := o.shardDownAt.Load()
-	return downAt == nil || time.Since(*downAt) > downDetectionTimeout
-}
-
-func (o *OverwriteRepair) hasRunningStorageNode(placement *cluster.Partition) bool {
-	return slices.ContainsFunc(placement.Storage, func(storage cluster.Replica) bool {
-		return storage.State == cluster.ReplicaActive && !o.log.View.IsDown(storage.Node)
-	})
-}
-
-// isStorageAvailable reports whether an active storage replica of placement has what the log has left to storage, or is only cut off from this node.
-func (o *OverwriteRepair) isStorageAvailable(ctx context.Context, placement *cluster.Partition) bool {
-	// A new controller leader reports no node as down until it has detected that again.
-	if time.Since(*o.storageDownAt.Load()) > downDetectionTimeout {
-		return o.hasRunningStorageNode(placement)
-	}
-	o.log.Mutex.Lock()
-	durable := o.log.State.Durable
-	o.log.Mutex.Unlock()
-	return slices.ContainsFunc(placement.Storage, func(storage cluster.Replica) bool {
-		if storage.State != cluster.ReplicaActive || o.log.View.IsDown(storage.Node) {
-			return false
-		}
-		ctx, cancel := context.WithTimeout(ctx, voterTimeout)
-		defer cancel()
-		description, err := transfer.SourceReplica{Transport: o.log.Transport, Kind: transfer.Storage, Node: storage.Node, Partition: o.log.Partition}.Describe(ctx)
-		// A replica whose directory was deleted responds too.
-		if err == nil && description.Through < durable {
-			o.storageDownAt.Store(new(time.Now()))
-			return false
-		}
-		return err == nil
-	})
 }
 
 // mayBeOnlyInStorage reports whether the log, whose leader has applied it through leaderOffset, can have left the batch at offset to storage.
@@ -155,22 +94,26 @@ func (o *OverwriteRepair) mayBeOnlyInStorage(offset, leaderOffset logpos.Offset)
 }
 
 // resendLostEntry resends the batch of entry, for which partition has hasLostRows. The log has kept its drops.
-// Unless isInHistory, the leader has forgotten the term of that offset, and only its idempotency table shows whether entry was committed.
-func (o *OverwriteRepair) resendLostEntry(ctx context.Context, partition *cluster.Partition, entry entryCopy, isInHistory bool) error {
+// term is the leader's at that offset. If it is zero, the leader has forgotten it, and only its idempotency table shows whether entry was committed.
+func (r Resender) resendLostEntry(ctx context.Context, log *raftlog.Log, partition *cluster.Partition, entry entryCopy, term partitionrpc.Term) error {
 	decoded, err := logentry.Decode(entry.Data)
-	if err != nil || decoded.Kind != logentry.KindBatch || decoded.IsStored || hasExpired(o.log, &decoded.Record) {
+	if err != nil || decoded.Kind != logentry.KindBatch || decoded.IsStored || hasExpired(log, &decoded.Record) {
 		return err
 	}
-	if !isInHistory && !entry.IsCommitted {
-		if isLogged, err := o.isLogged(entry.Offset, &decoded); !isLogged {
+	// A replica that joins a recovered log writes its earlier entries under the new count, which gives them false offsets.
+	if term.Number != 0 && partitionrpc.GetRecoveryCount(term.Start) != partitionrpc.GetRecoveryCount(entry.Offset) {
+		return nil
+	}
+	if term.Number == 0 && !entry.IsCommitted {
+		if isLogged, err := isLogged(log, entry.Offset, &decoded); !isLogged {
 			return err
 		}
 	}
 	if !containsOffset(partition.LostBatches, entry.Offset) {
-		return o.resender.returnLostRows(ctx, o.log, partition, entry)
+		return r.returnLostRows(ctx, log, partition, entry)
 	}
 	decoded.Drops, decoded.Record.Partition, decoded.Record.Offset = nil, 0, 0
-	return o.resender.resendEntry(ctx, o.log, entry, &decoded, protocol.FromDivergedLog)
+	return r.resendEntry(ctx, log, entry, &decoded, protocol.FromDivergedLog)
 }
 
 // hasLostRows reports whether a recovery has declared some or all rows at offset lost.
@@ -179,12 +122,12 @@ func hasLostRows(partition *cluster.Partition, offset logpos.Offset) bool {
 }
 
 // isLogged reports whether the idempotency table has the batch decoded at offset.
-func (o *OverwriteRepair) isLogged(offset logpos.Offset, decoded *logentry.Entry) (isLogged bool, err error) {
-	err = idempotency.NewTable(o.log.Database, o.log.Epoch).ForEachRecord(offset-1, offset, func(logged *idempotency.LoggedRecord) bool {
+func isLogged(log *raftlog.Log, offset logpos.Offset, decoded *logentry.Entry) (isLogged bool, err error) {
+	err = idempotency.NewTable(log.Database, log.Epoch).ForEachRecord(offset-1, offset, func(logged *idempotency.LoggedRecord) bool {
 		isLogged = decoded.IsDeduplicated && logged.ID == decoded.Record.ID && logged.PayloadDigest == decoded.Record.PayloadDigest
 		return false
 	})
-	if o.log.Database.IsDamaged() {
+	if log.Database.IsDamaged() {
 		return false, nil
 	}
 	return isLogged, err

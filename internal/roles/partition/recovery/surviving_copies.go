@@ -45,8 +45,9 @@ func readLogCopies(log *raftlog.Log, directory string) (entries []entryCopy, rec
 // recoveredLog tells what the recoveries of a partition have kept of its earlier logs.
 type recoveredLog struct {
 	partition *cluster.Partition
-	// terms is the history of the leader.
-	terms partitionrpc.Terms
+	// terms and through are the history of the leader.
+	terms   partitionrpc.Terms
+	through logpos.Offset
 }
 
 // getKeptOffset returns the offset through which every later recovery has kept the log with recoveryCount.
@@ -150,7 +151,7 @@ func readRecoveredLog(ctx context.Context, log *raftlog.Log) (recoveredLog, erro
 	if err != nil {
 		return recoveredLog{}, err
 	}
-	recovered := recoveredLog{partition: log.GetPlacement(), terms: history.Terms}
+	recovered := recoveredLog{partition: log.GetPlacement(), terms: history.Terms, through: history.Through}
 	if partitionrpc.GetRecoveryCount(history.Through) != recovered.partition.LogRecoveryCount {
 		return recoveredLog{}, errors.New("the leader and the cluster map differ in the number of log recoveries")
 	}

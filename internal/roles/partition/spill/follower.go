@@ -111,7 +111,7 @@ func (w *Writer) CopyForSnapshot(ctx context.Context, from cluster.NodeID, snaps
 		return err
 	}
 	defer w.writeLock.Release()
-	if err := w.Store.DropThrough(snapshot.Durable); err != nil {
+	if err := w.dropThrough(snapshot.Durable); err != nil {
 		return err
 	}
 	sourceReplica := transfer.SourceReplica{Transport: w.log.Transport, Kind: transfer.Spill, Node: from, Partition: w.log.Partition}

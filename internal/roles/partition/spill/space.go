@@ -85,7 +85,7 @@ func (w *Writer) RunRelease() {
 		}
 		if durable := w.leaderDurable.Swap(0); !w.log.MayBecomeSeed() {
 			// After an error, the next report supplies the offset again.
-			_ = w.Store.DropThrough(logpos.Offset(durable))
+			_ = w.dropThrough(logpos.Offset(durable))
 		}
 		w.writeLock.Release()
 	}

@@ -24,6 +24,8 @@ const (
 
 // Writer maintains the spill of one log replica.
 type Writer struct {
+	// OnDrop is called before the spill drops the offsets through durable. It must be set before any goroutine starts.
+	OnDrop func(durable logpos.Offset)
 	Store  *store.Store
 	log    *raftlog.Log
 	table  *raftlog.Table
@@ -122,7 +124,7 @@ func (w *Writer) advanceSpill() (hasBuilt bool, err error) {
 	}
 	// The empty spill of a follower is not updated, which saves it an fsync for each cut.
 	if durable > spillStatus.Start && (isLeader || urgency != spillNotDue || spillStatus.Start < spillStatus.Through) {
-		if err := w.Store.DropThrough(durable); err != nil {
+		if err := w.dropThrough(durable); err != nil {
 			return false, err
 		}
 		w.log.Changed.Notify()
@@ -153,6 +155,12 @@ func (w *Writer) advanceSpill() (hasBuilt bool, err error) {
 	w.log.Mutex.Unlock()
 	w.log.Changed.Notify()
 	return true, nil
+}
+
+// dropThrough drops from the spill what the log has left to storage.
+func (w *Writer) dropThrough(durable logpos.Offset) error {
+	w.OnDrop(durable)
+	return w.Store.DropThrough(durable)
 }
 
 // MarkLostOffsets marks the offsets as corrupt that the log has dropped for the sake of the spill, and
