@@ -65,7 +65,11 @@ type Client struct {
 func NewClient(env platform.Env, controlClient *control.Client, agent *membership.Agent, t *transport.Transport, tombstones *tombstone.Set, router *routing.Router, maxDirectCallCount int) *Client {
 	clusterKey := agent.ClusterKey()
 	ids := newIDCodec(security.DeriveKey(clusterKey, "erasure id"))
-	completion.ServeRemovals(t, tombstones, agent.LedgerHead())
+	if !agent.IsFirstStart() {
+		// The removals of an earlier boot are lost. Those of a former ID of the machine are a departure.
+		tombstones.Removals().MarkIncomplete(max(tombstones.View().Stamp().Sequence, agent.LedgerHead()))
+	}
+	completion.ServeRemovals(t, tombstones)
 	syncer := ledgersync.NewSyncer(env, controlClient, agent, t, tombstones)
 	heads := ledgersync.NewHeadReader(syncer)
 	c := &Client{

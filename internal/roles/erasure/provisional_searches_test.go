@@ -100,3 +100,35 @@ func TestRefiledErasureCompletesOnlyAfterTheLateLinksBeforeIt(t *testing.T) {
 		})
 	}
 }
+
+// A search outlasts the timeout of a batch, and each batch alone fills the queue.
+func TestRetriesAtAFullQueueAreAcknowledgedAndLeaveItEmpty(t *testing.T) {
+	const senderCount, searchTime = 8, 5 * time.Second
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		node := c.nodes[3]
+		node.waitForCompletion(node.erase("user.id", "r-1"))
+		c.finder.update(func() { c.finder.onSearch = func() error { time.Sleep(searchTime); return nil } })
+		var senders sync.WaitGroup
+		var retryCount atomic.Int64
+		deadline := time.Now().Add(2 * senderCount * searchTime)
+		for sender := range senderCount {
+			senders.Go(func() {
+				for ; time.Now().Before(deadline); retryCount.Add(1) {
+					if node.commitTraces(sender*maxProvisionalCount, maxProvisionalCount) == nil {
+						return
+					}
+				}
+				t.Errorf("the batch of sender %d is refused until the deadline, expected a success within two searches for each sender", sender)
+			})
+		}
+		senders.Wait()
+		if node.waitForResolution(t); retryCount.Load() == 0 {
+			t.Error("no batch was repeated, expected a full queue")
+		}
+		for trace := range senderCount * maxProvisionalCount {
+			if len(must(node.tombstones.View().FindLinks(makeTrace(trace)))) == 0 {
+				t.Fatalf("trace %d has no link tombstone", trace)
+			}
+		}
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/logpos"
@@ -131,6 +133,52 @@ func TestElectionKeepsTheCountExactUnlessANodeHasLeft(t *testing.T) {
 			destroyNode(controllerCount + 2)
 			holder.holdBack(cluster.ConsumerReader, watermark.Stamp{Sequence: logpos.Sequence(earlier.Sequence)})
 			holder.waitForCompletion(earlier)
+		})
+	}, cluster.RoleController)
+}
+
+func TestFirstStartOfANodeKeepsTheCountExact(t *testing.T) {
+	runCluster(t, controllerCount+3, func(t *testing.T, c *testCluster) {
+		holder, lastIndex := c.nodes[controllerCount], len(c.nodes)-1
+		clusterapi.Register(holder.mux, holder.controlClient)
+		// replaceLastNode attests its disk, and returns the function that starts it with an empty one.
+		replaceLastNode := func() (start func()) {
+			id := c.nodes[lastIndex].agent.LocalID()
+			c.crashNode(lastIndex)
+			time.Sleep(10 * time.Second)
+			if response := holder.send("POST", fmt.Sprint("/api/v1/nodes/", id, "/decommission"), `{"disk_destroyed": true, "attested_by": "ops"}`); response.Code/100 != 2 {
+				t.Fatalf("the attestation gets %s, expected a success", response.Body)
+			}
+			return func() { c.startNode(lastIndex, vfs.NewCrashableMem(), "/data") }
+		}
+		// expectCount has the holder remove row 0, and the last node rows 0 and 1 when fault calls remove.
+		expectCount := func(value, expected string, fault func(remove func())) {
+			holder.holdBack(cluster.ConsumerReader, watermark.Stamp{})
+			erasure := holder.erase("user.id", value)
+			sequence := holder.findTombstone("user.id", value)
+			holder.tombstones.Removals().Add(sequence, 0, record.Position{Offset: 1})
+			fault(func() {
+				for ordinal := range uint32(2) {
+					c.nodes[lastIndex].tombstones.Removals().Add(sequence, 0, record.Position{Offset: 1, Ordinal: ordinal})
+				}
+			})
+			holder.setAdjustment(nil)
+			if actual := formatRemoved(holder.waitForCompletion(erasure).RemovedRecords); actual != expected {
+				t.Errorf("the erasure of %s counts %s, expected %s", value, actual, expected)
+			}
+		}
+		expectCount("replaced", "at least 1", func(remove func()) { remove(); replaceLastNode()() })
+
+		start := replaceLastNode()
+		holder.waitForCompletion(holder.erase("user.id", "after-the-departure"))
+		expectCount("added", "2", func(remove func()) { start(); remove() })
+
+		start = replaceLastNode()
+		holder.waitForCompletion(holder.erase("user.id", "after-the-second-departure"))
+		expectCount("added-and-restarted", "at least 1", func(remove func()) {
+			start()
+			remove()
+			c.startNode(lastIndex, c.crashNode(lastIndex), "/data")
 		})
 	}, cluster.RoleController)
 }

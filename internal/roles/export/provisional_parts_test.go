@@ -1,6 +1,8 @@
 package export_test
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,5 +35,31 @@ func TestPartWithAProvisionalTraceWaitsForItsLinkTombstone(t *testing.T) {
 	c.requireGone(ready.Parts[0])
 	if revised := c.waitForState(id, client.ExportReady); revised.RowCount != 1 {
 		t.Errorf("the export has %d rows, expected 1", revised.RowCount)
+	}
+}
+
+func TestExportIsReadyWhileItsTraceIsAlwaysProvisional(t *testing.T) {
+	c := newTestCluster(t, []record.Row{makeTraceLog(1, "address")})
+	// Each step adds an entry, and removes the one before it.
+	replayTrace := func() {
+		previousCount := c.provisional.View().AddedCount
+		delta := provisional.Delta{Version: provisional.Version{AddedCount: previousCount + 1, RemovedCount: previousCount}}
+		delta.AppendHash(c.tombstones.View().Digester().HashTrace(&[16]byte{1}))
+		if err := c.provisional.Apply(context.Background(), delta); err != nil {
+			t.Error(err)
+		}
+	}
+	replayTrace()
+	ctx, cancel := context.WithCancel(t.Context())
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer cancel()
+	sender.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			replayTrace()
+		}
+	})
+	if ready := c.checkDownload(c.createExport("logs", client.FormatOTLPJSON, 0), t.TempDir()); ready.RowCount != 1 || c.provisional.View().CountEntries() != 1 {
+		t.Errorf("the export has %d rows beside %d provisional entries, expected 1 and 1", ready.RowCount, c.provisional.View().CountEntries())
 	}
 }

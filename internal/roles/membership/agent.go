@@ -158,6 +158,9 @@ func NewAgent(env platform.Env, identity *Identity, config Config) (*Agent, erro
 // LocalID returns the ID of this node.
 func (a *Agent) LocalID() cluster.NodeID { return a.config.Node.ID }
 
+// IsFirstStart reports whether this boot has created LocalID in an empty directory, so that no earlier one has used it.
+func (a *Agent) IsFirstStart() bool { return a.identity.isFirstStart }
+
 // Map returns the newest known map. It is empty until Join has returned.
 func (a *Agent) Map() *cluster.Map { return a.clusterMap.Load() }
 

@@ -107,6 +107,8 @@ type Identity struct {
 	lock       io.Closer
 	content    atomic.Pointer[identityContent]
 	generation *generationFile
+	// isFirstStart is set if OpenIdentity has found the directory empty.
+	isFirstStart bool
 }
 
 // OpenIdentity locks dataDirectory and reads its identity. An empty directory
@@ -158,7 +160,7 @@ func (i *Identity) load() error {
 	content, err := readIdentity(i.env.FS, i.directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = i.initialize()
+		i.isFirstStart, err = true, i.initialize()
 	case err == nil && content.Wiping:
 		err = i.wipe(content)
 	case err == nil:

@@ -71,11 +71,8 @@ func appendRowIDs(ids []uint64, encoded []byte) []uint64 {
 	return ids
 }
 
-// ServeRemovals lets the controller leader list the rows that this node has removed. Call it before
-// tombstones gets new entries. head is the newest sequence that the node knows.
-func ServeRemovals(t *transport.Transport, tombstones *tombstone.Set, head logpos.Sequence) {
-	// The removals of an earlier process are lost.
-	tombstones.Removals().MarkIncomplete(max(tombstones.View().Stamp().Sequence, head))
+// ServeRemovals lets the controller leader list the rows that this node has removed.
+func ServeRemovals(t *transport.Transport, tombstones *tombstone.Set) {
 	listRemovalsMethod.Handle(t, func(ctx context.Context, _ cluster.NodeID, request *removalsRequest) (*removalsResponse, error) {
 		if len(request.Nodes) == 0 {
 			return listRemovals(tombstones, request), nil
