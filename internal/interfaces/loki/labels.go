@@ -59,7 +59,7 @@ func getKey(label string) expression.Key {
 	case labelTraceID, labelSpanID:
 		return newFirstKey(getIDKey(label), getAttributeKey(label))
 	case labelSeverityNumber:
-		return expression.Key{Name: label}
+		return newFirstKey(getAttributeKey(label), expression.Key{Name: label})
 	}
 	if name, hasPrefix := strings.CutPrefix(label, digitPrefix); hasPrefix && name != "" && isDigit(name[0]) {
 		return newFirstKey(getAttributeKey(label), getAttributeKey(name))
@@ -104,12 +104,16 @@ func getAttributeKey(label string) expression.Key {
 func getDisplacedKey(key expression.Key, displaced string) expression.Key {
 	extended, resourceKey := key, compat.GetLabelKey(displaced)
 	extended.FallbackPath, resourceKey.Scope = "attributes."+displaced, expression.ScopeResource
+	// An empty resource attribute displaces too. Only it leaves the label empty beside the record attribute.
+	labelKey := resourceKey
+	labelKey.Scope = expression.ScopeLogLabel
+	sources := []expression.Key{resourceKey, newEmptinessKey(labelKey)}
 	if displaced == labelTraceID || displaced == labelSpanID {
-		resourceKey = newFirstKey(getIDKey(displaced), resourceKey)
+		sources = slices.Insert(sources, 0, getIDKey(displaced))
 	} else if slices.Contains(displacingLabels, displaced) {
 		return extended
 	}
-	return newFirstKey(key, newLastKey(resourceKey, extended))
+	return newFirstKey(key, newLastKey(newFirstKey(sources...), extended))
 }
 
 // getStreamKey returns the key whose value getStreamLabels takes.

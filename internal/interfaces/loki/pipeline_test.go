@@ -3,6 +3,7 @@ package loki
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -186,6 +187,30 @@ func TestUndocumentedResultsOfLoki(t *testing.T) {
 		{`{} | logfmt v="a", w="v" | v="2"`, `a=2 v=1`, `a=2 v=1 {v=2 w=1}`, false},
 		{`{} | logfmt detected_level="a" | detected_level_extracted="1"`, `detected_level=1 a=2;a=2 detected_level=1`, `detected_level=1 a=2 {detected_level_extracted=1}`, true},
 	})
+}
+
+func TestFilterFindsEachDisplayedAttribute(t *testing.T) {
+	view := openEmptyView(t)
+	encodeAttribute := func(key, value string) []byte {
+		return wire.AppendBytes(nil, 1, wire.AppendBytes(wire.AppendBytes(nil, 1, key), 2, wire.AppendBytes(nil, 1, value)))
+	}
+	for _, key := range []string{"deployment.environment", "severity_number", "event.name", "trace_id", "service.name"} {
+		for _, resource := range [][]byte{nil, encodeAttribute(key, ""), encodeAttribute(key, "dev")} {
+			row := record.Row{Signal: record.Logs, Time: 1, Resource: wire.AppendBytes(nil, 1, resource), Attributes: encodeAttribute(key, "prod")}
+			labels := getRecordLabels(&row, "", convertAttributes(resource))
+			maps.Copy(labels, getStreamLabels(row.Resource))
+			if !slices.Contains(slices.Collect(maps.Values(labels)), "prod") {
+				t.Errorf("the labels of %s under the resource %q are %v, expected the value prod", key, resource, labels)
+			}
+			for _, label := range []string{formatLabel([]byte(key)), formatLabel([]byte(key)) + displacedSuffix} {
+				parsed, err := parseQuery(fmt.Sprintf("{} | %s=%q", label, labels[label]))
+				require.NoError(t, err)
+				if labels[label] != "" && len(selectRows(t, []record.Row{row}, newSelection(view, parsed.logs.conditions, 0, math.MaxInt64))) != 1 {
+					t.Errorf("%s=%q misses the line with the labels %v under the resource %q", label, labels[label], labels, resource)
+				}
+			}
+		}
+	}
 }
 
 func TestIndexIntoManyUnclosedArraysIsAnError(t *testing.T) {
