@@ -26,7 +26,7 @@ A position (partition, offset, ordinal) names a row in every copy for life. Each
 
 Losing a part of a set can only lower the union, so what remains is a lower bound. It is labelled as one unless all of these hold:
 
-- Each node has run since before the erasure. It marks the sequences up to the ledger head at its start. Its own tombstones are not enough, because a damaged journal is cut short.
+- Each node has run since before the erasure, or [since it got its ID](../bugs/new-node-makes-a-count-a-lower-bound.md). It marks the sequences up to the ledger head at its start. Its own tombstones are not enough, because a damaged journal is cut short.
 - No node has been decommissioned meanwhile. A new leader [reads that from the last completion](../bugs/election-makes-a-count-a-lower-bound.md).
 - Each node answered within 3 seconds, and no set was truncated.
 

@@ -8,13 +8,13 @@ Independent testers (models) listed these suspicions about 0.4.0, mostly from re
 | A late link with fewer than two witnesses | Real, fixed | [late-link-with-one-witness.md](../bugs/late-link-with-one-witness.md) |
 | A `window` above an hour exceeds the slack of link retention | Real in one use of that slack, fixed | [outdated-records-of-a-long-window.md](../bugs/outdated-records-of-a-long-window.md) |
 | A segment that is deleted while open goes unnoticed | Real, fixed | [small-leads.md](../bugs/small-leads.md) |
-| A full queue of provisional entries stops ingest | Not real while searches end. A batch then waits for its own search, and gets a read barrier if that fails. Whether retries prolong an overload was not measured. | The scenarios `provisional-entries-*`, and each seed with room for one entry |
+| A full queue of provisional entries stops ingest | Not real while searches end. A batch then waits for its own search, and gets a read barrier if that fails. If searches take 2 s or more, such a batch can get a 503. With searches of 5 s, the retries of eight senders all succeed and the queue empties. Whether retries prolong an overload of real machines was not measured. | `TestRetriesAtAFullQueueAreAcknowledgedAndLeaveItEmpty`, the scenarios `provisional-entries-*`, and each seed with room for one entry |
 | The discovery cursor never advances | Real, fixed | [discovery-cursor-under-steady-late-links.md](../bugs/discovery-cursor-under-steady-late-links.md) |
-| A steady replay keeps an export `running` | Not real, by reading: a status waits only for the entries that precede it. It says `running` while each search of its traces takes over 2 s. | `describeWithLinks` |
-| The ledger grows with an erased sender | Real | `TestLedgerForgetsTheExpiredLinksOfAnErasedSender` |
+| A steady replay keeps an export `running` | Not real: a status waits only for the entries that precede it. It says `running` while each search of its traces takes over 2 s. | `TestExportIsReadyWhileItsTraceIsAlwaysProvisional` |
+| The ledger grows with an erased sender | Real, fixed on the controllers and in backups. The tombstone journal of each node has [its own entry](../decisions/growth-that-stays.md). | [ledger-grows-with-expired-links.md](../bugs/ledger-grows-with-expired-links.md) |
 | Catalog entries of exports are never removed | Real, and it stays: a few hundred bytes for each export, beside its audit event and its downloads, which receipts need for ever. | |
 | The cache of shared reads grows | Real, fixed | [shared-reads-of-unused-routes.md](../bugs/shared-reads-of-unused-routes.md) |
-| 4,096 partitions on three small nodes fail reads | Not tried | |
+| 4,096 partitions on three small nodes fail reads | Real, fixed by a refusal | [more-partitions-than-the-nodes-carry.md](../bugs/more-partitions-than-the-nodes-carry.md) |
 | The Ingress of the chart limits bodies to 1 MB | Real, fixed by its default annotations. No Ingress has run. | Commit e3ba0b69 |
 | The chart cannot restore a backup or recover the controllers | Real, fixed. It still has no value for a further volume or environment variable. | `TestRenderedChartRestoresABackupAndRecoversTheControllers` |
 | A changed `volumeSize` fails `helm upgrade` | Real, a rule of Kubernetes. The refusal loses nothing, and [the manual](../../docs/operations/kubernetes.md#growth-and-removal) has the way. Not run. | |
