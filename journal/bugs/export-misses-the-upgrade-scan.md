@@ -28,3 +28,5 @@ The owner lookup of an export does not see the values in segments that the scan 
 **Tests.** `TestExportDuringTheUpgradeScanKeepsASharedTrace` had 11 of 13 records. In `TestExportDuringTheUpgradeScanEndsWithTheRecordsThatLinkIt`, the receipt lacked the export, which was ready with the address.
 
 **Cost.** During the scan, an export of the oldest 13 hours of a full retention fails, and each download of rows with trace IDs stays in `unchecked_exports`, as those from before the upgrade do.
+
+**The check** of `verify` still required such a download under `downloaded_exports` if its row had an owner, and failed the seed 6000626. The receipt had it under `unchecked_exports`. The check now accepts either list for a linked record of an export from before the end of the scan. `TestDownloadDuringTheUpgradeScanMayBeUnchecked` shows that it still refuses an omission, a record that names the subject, and a later export.

@@ -109,12 +109,17 @@ func (c *checker) checkAbsence(absence *Operation) {
 
 // checkListedDownloads checks that a receipt lists each export of which a part with a record of its subject
 // was downloaded. It may be unchecked if the link is newer than the record, and the export no longer has that record.
+// It may also be for a linked record, if the export was created before the scan of the upgrade had ended.
 func (c *checker) checkListedDownloads() {
 	liveAt := map[string]Instant{}
 	for _, status := range c.operations[KindExportStatus] {
 		if status.ExportState == client.ExportReady || status.ExportState == client.ExportRunning {
 			liveAt[status.Export] = max(liveAt[status.Export], status.Start)
 		}
+	}
+	precedesScanEnd := map[string]bool{}
+	for _, creation := range c.operations[KindExportCreate] {
+		precedesScanEnd[creation.Export] = c.history.SpansUpgrade && creation.Start < c.upgrade.acceptedAt
 	}
 	type subjectDownload struct {
 		subjectIndex   int
@@ -135,7 +140,7 @@ func (c *checker) checkListedDownloads() {
 					})
 				}
 				if isListed || r.isLinked && r.dropsFrom != never {
-					recordsByDownload[subjectDownload{r.subjectIndex, download.Export, !isListed}] = id
+					recordsByDownload[subjectDownload{r.subjectIndex, download.Export, !isListed || r.isLinked && precedesScanEnd[download.Export]}] = id
 				}
 			}
 		}

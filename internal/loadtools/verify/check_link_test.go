@@ -264,6 +264,36 @@ func TestExportsAndReceiptsCoverLinkedRecords(t *testing.T) {
 	}
 }
 
+func TestDownloadDuringTheUpgradeScanMayBeUnchecked(t *testing.T) {
+	for _, test := range []struct {
+		scanEndSecond    int
+		downloaded       RecordID
+		uncheckedExports []string
+		expected         map[Rule]int
+	}{
+		{35, newRecordID(0, 0), []string{"e"}, nil},
+		{35, newRecordID(0, 0), nil, map[Rule]int{RuleReceipt: 1}},
+		{35, newRecordID(1, 0), []string{"e"}, map[Rule]int{RuleReceipt: 1}},
+		{25, newRecordID(0, 0), []string{"e"}, map[Rule]int{RuleReceipt: 1}},
+	} {
+		h := newLinkHistory(erasedRider)
+		h.SpansUpgrade = true
+		h.sendBatch(20, 0, childRecord)
+		h.sendBatch(10, 0, rootRecord)
+		h.addOperation(test.scanEndSecond, Operation{Kind: KindUpgrade, Status: 200})
+		h.addOperation(30, Operation{Kind: KindExportCreate, Status: 202, Export: "e"})
+		selector := newLogSelector()
+		if test.downloaded != 0 {
+			selector.Signal, selector.EndBatch = signalTraces, 2
+		}
+		h.addOperation(40, Operation{Kind: KindDownload, Status: 200, Export: "e", Part: "p", Selector: selector, Records: []RecordID{test.downloaded}})
+		receipt := Operation{Kind: KindReceipt, Status: 200, Subject: erasedRider, UncheckedExports: test.uncheckedExports}
+		if actual := h.countViolations(130, receipt); !maps.Equal(actual, test.expected) {
+			t.Errorf("%+v: violations = %v", test, actual)
+		}
+	}
+}
+
 func TestOutcomeNamesTheErasureOfALinkedRecord(t *testing.T) {
 	h := newLinkHistory(erasedRider)
 	h.sendBatch(10, 0, childRecord, rootRecord, newTraceRecord(otherRider, 0))
