@@ -18,4 +18,6 @@
 
 That keeps 16 bytes and an index entry for each subject, shared trace and round, for the retention instead of 12 hours. By computation, the realistic workload has 0.018 of them for each trace. A dropped flood of shared traces grows by them for a month.
 
-**What remains.** A trace that only an export still has is not counted: its holder reports no kept trace, which would be a new message. `TestReceiptCountsASharedTraceThatOnlyAnExportHas` is the expected failure. One command records at most 32,768 kept traces, so thousands of repetitions of one subject are undercounted.
+**A trace that only an export has.** Its holder now reports the trace when it removes a row that names the subject and has the shared marker of `user.id`, before its watermark passes. The ledger has one key for each erasure and trace, so a stored copy does not count twice. `TestReceiptCountsASharedTraceThatOnlyAnExportHas` was the expected failure. It costs the command `erasure.record_kept_traces`, from cluster version 3, and one commit for each replaced part with such a row.
+
+**What remains.** An export without the naming row equals that of a job that never named the subject, once the link rows have expired. A trace that another key shares, or that has nine mentions, is not reported, which is open: a second subject of the request can still remove it through a later link tombstone, and the count would be too high (`TestReceiptCountsATraceOfMentionsThatOnlyAnExportHas`). Only the earliest of two open erasures of a subject gets the report. One command records at most 32,768 kept traces, so thousands of repetitions of one subject are undercounted.

@@ -35,27 +35,42 @@ func TestRemovedIdentityOfEarlierRulesVetoesNoMention(t *testing.T) {
 	require.ExpectFailure(t, "an identity of earlier rules whose record is gone still vetoes a mention", violation)
 }
 
-func TestReceiptCountsASharedTraceThatOnlyAnExportHas(t *testing.T) {
+// countExportedKeptTraces erases the first rider of a job that logs 10 with format, after its export and, if isExpired, its retention.
+func countExportedKeptTraces(t *testing.T, format string, isExpired bool) (violation error) {
 	const retention = time.Minute
 	configure := func(o *Options) {
 		o.Config.RegroupInterval, o.Config.RegroupDelay, o.Config.Retention, o.Config.LinkHorizon = 2*time.Second, time.Second, retention, retention/4
 	}
-	var violation error
 	runConfiguredCluster(t, configure, func(t *testing.T, c configuredCluster) {
-		resources := []string{formatServiceLogs("jobs", 1, "", 1)}
+		logs := []storedLog{{fmt.Sprintf("%032x", 1), "job"}}
 		for index := range link.MaxValueCount + 2 {
-			resources = append(resources, formatServiceLogs("jobs", 1, fmt.Sprint("r-", index), 1))
+			logs = append(logs, storedLog{logs[0].traceID, fmt.Sprintf(format, 48213000+index)})
 		}
-		c.requireResponse("{}", "job", resources...)
+		c.requireResponse("{}", "job", formatStoredLogsAt(time.Now(), logs))
 		exportID := createLogExport(t, c)
-		time.Sleep(3 * retention)
-		c.requireLogCount(0)
-		if count := c.eraseAndCountKeptTraces("r-0"); count != 1 {
+		if isExpired {
+			time.Sleep(3 * retention)
+			c.requireLogCount(0)
+		}
+		if count := c.eraseAndCountKeptTraces("48213000"); count != 1 {
 			violation = fmt.Errorf("the receipt counts %d kept traces, expected 1", count)
 		}
-		if rowCount := waitForExport(t, c, exportID).RowCount; int(rowCount) != len(resources)-1 {
-			t.Errorf("the export has %d rows, expected %d", rowCount, len(resources)-1)
+		if rowCount := waitForExport(t, c, exportID).RowCount; int(rowCount) != len(logs)-1 {
+			t.Errorf("the export has %d rows, expected %d", rowCount, len(logs)-1)
 		}
 	})
-	require.ExpectFailure(t, "a receipt omits a shared trace that only an export has", violation)
+	return violation
+}
+
+func TestReceiptCountsASharedTraceThatOnlyAnExportHas(t *testing.T) {
+	require.NoError(t, countExportedKeptTraces(t, "user.id=%d", true))
+}
+
+func TestReceiptCountsOnceASharedTraceThatAnExportHasToo(t *testing.T) {
+	require.NoError(t, countExportedKeptTraces(t, "user.id=%d", false))
+}
+
+func TestReceiptCountsATraceOfMentionsThatOnlyAnExportHas(t *testing.T) {
+	require.NoError(t, countExportedKeptTraces(t, "cache miss user_%d", false))
+	require.ExpectFailure(t, "a receipt omits a trace that only an export has, unless identities of user.id share it", countExportedKeptTraces(t, "cache miss user_%d", true))
 }

@@ -125,7 +125,7 @@ func (n *node) startServices(ctx context.Context, stop func(error)) (err error) 
 			Directory: n.getPath(datadir.Exports), Transport: n.transport, Control: n.controlClient, Tombstones: n.tombstones,
 			DownloadDirectory: n.getPath(datadir.Downloads), GetUptime: n.identity.Clock().GetUptime,
 			Engine: n.engine, Provisional: n.erasures.ProvisionalSet(), RecordDownload: n.erasures.RecordDownload, DiskSpace: n.disk,
-			NewOwnerResolver: finder.NewOwnerResolver, Retention: n.getRetention, LinkHorizon: n.getLinkHorizon,
+			NewOwnerResolver: finder.NewOwnerResolver, Retention: n.getRetention, LinkHorizon: n.getLinkHorizon, RecordKeptTraces: n.erasures.RecordKeptTraces,
 		})
 		if err != nil {
 			return err

@@ -70,6 +70,8 @@ type Config struct {
 	NewOwnerResolver func(offsets []logpos.Offset) discovery.OwnerResolver
 	// RecordDownload is erasure.Client.RecordDownload.
 	RecordDownload func(context.Context, ledger.DownloadReport) error
+	// RecordKeptTraces is erasure.Client.RecordKeptTraces.
+	RecordKeptTraces func(context.Context, []tombstone.KeptTrace) error
 	// DiskSpace, unless nil, fails a running export when the disk is low.
 	DiskSpace *diskspace.Monitor
 }

@@ -195,7 +195,7 @@ func (e *localExport) filterSourceLocked(ctx context.Context, p *part, view *tom
 	if err := e.markWithdrawnLocked(ctx, p); err != nil {
 		return err
 	}
-	sequences := map[logpos.Sequence]struct{}{}
+	sequences, keptTraces := map[logpos.Sequence]struct{}{}, keptTraceSet{}
 	var encoded []byte
 	var unfiltered []record.Row
 	err := readSource(ctx, e.manager.env.FS, e.getSourcePath(&p.version), p.RowCount, func(batch *record.Batch, block []byte) error {
@@ -208,6 +208,9 @@ func (e *localExport) filterSourceLocked(ctx context.Context, p *part, view *tom
 			rows, isChunkChanged, err := e.removeErasedRows(rows, view)
 			if write == nil && errors.Is(err, errUnverifiedLink) {
 				err = nil // The failed export still reports its downloads.
+			}
+			if isChunkChanged && err == nil && write != nil {
+				err = keptTraces.addRows(view, unfiltered)
 			}
 			for index := 0; isChunkChanged && err == nil && len(p.Downloads) > 0 && index < len(unfiltered); index++ {
 				err = e.limitView(view).ForEachErasure(&unfiltered[index], func(sequence logpos.Sequence) { sequences[sequence] = struct{}{} })
@@ -227,6 +230,9 @@ func (e *localExport) filterSourceLocked(ctx context.Context, p *part, view *tom
 		}
 		return write(len(kept), block)
 	})
+	if err == nil {
+		err = e.reportKeptTraces(ctx, keptTraces)
+	}
 	if err != nil || len(sequences) == 0 {
 		return err
 	}

@@ -19,6 +19,12 @@ func addKeptTraces(tx *control.Tx, traces []tombstone.KeptTrace) {
 	}
 }
 
+// ApplyKeptTraces records traces, which the holder of an export has found.
+func ApplyKeptTraces(tx *control.Tx, traces *[]tombstone.KeptTrace) (*struct{}, error) {
+	addKeptTraces(tx, *traces)
+	return &struct{}{}, nil
+}
+
 // countKeptTraces replaces the kept traces of each erasure that r.Stamp completes by
 // RemovalCount.KeptTraceCount, and deletes those that later arrivals have added to completed erasures.
 func (r *CountedRemovals) countKeptTraces(tx *control.Tx) error {

@@ -5,14 +5,17 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/security"
+	"github.com/torvik/tombline/internal/base/version"
 	"github.com/torvik/tombline/internal/replication/control"
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
+	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
 // maxDownloadElementCount bounds the size of one record_download command.
@@ -28,6 +31,7 @@ const traceLookupTimeout = 10 * time.Minute
 var (
 	getReceiptsMethod    = transport.NewMethod[ledger.SequencesRequest, []*client.Receipt]("erasure.get_receipts")
 	recordDownloadMethod = transport.NewMethod[ledger.DownloadReport, struct{}]("erasure.record_download")
+	keptTracesMethod     = transport.NewMethod[[]tombstone.KeptTrace, struct{}]("erasure.record_kept_traces").WithGate(version.NewGate("erasure.record_kept_traces", 3))
 )
 
 // Client signs receipts and reports downloads on one node. It is safe for concurrent use.
@@ -82,6 +86,16 @@ func (c *Client) RecordDownload(ctx context.Context, report ledger.DownloadRepor
 			return err
 		}
 	}
+}
+
+// RecordKeptTraces returns once the receipts of the open erasures of traces count them. It needs cluster version 3.
+func (c *Client) RecordKeptTraces(ctx context.Context, traces []tombstone.KeptTrace) error {
+	for request := range slices.Chunk(traces, ledger.MaxCommandLinkCount) {
+		if _, err := ledger.CallLeader(ctx, c.control, ledger.WriteTimeout, keptTracesMethod, &request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func splitElements[Element any](elements []Element, maxCount int) (first, rest []Element) {

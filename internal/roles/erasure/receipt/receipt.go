@@ -83,6 +83,7 @@ func Register(components ledger.Components, searcher *links.Searcher, config lin
 	control.HandleOnLeader(components.Group, recordDownloadMethod, func(ctx context.Context, _ cluster.NodeID, report *ledger.DownloadReport) (*struct{}, error) {
 		return components.Ledger.Commands.RecordDownload.Propose(ctx, report)
 	})
+	control.HandleCommand(components.Group, keptTracesMethod, ledger.ApplyKeptTraces)
 	resolver := &traceResolver{Components: components, searcher: searcher, config: config}
 	resolver.serveTraceLookups()
 	components.Group.RunWhileLeader(resolver.runTraceLookups)
