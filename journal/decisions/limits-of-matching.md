@@ -35,4 +35,4 @@ These have no such proof, and remain open.
 | A log with half of a trace ID | It has the bytes of a 64-bit ID, but a chance match with a stored trace is improbable. Linking by halves needs a second trace index and link rows under both digests. |
 | Metrics that 0.3.0 stored as spans | Their attributes are protobuf within a name, one more binary format. They expire. |
 
-The expected failures are `TestSubjectInBase64Matches`, `TestNoTwoLongerKeysShareACount` and `TestHalfOfATraceIDIsThatTrace`.
+The expected failures are `TestSubjectInBase64Matches`, `TestSubjectBeyondTheLimitsOfTheMatcherMatches`, `TestNoTwoLongerKeysShareACount` and `TestHalfOfATraceIDIsThatTrace`.

@@ -27,6 +27,26 @@ Each limit that was known at 0.4.0, part by part. *Impossible* means that equal 
 | | A removed record's identity of earlier rules vetoes | Impossible | [Below](#longer-keys) |
 | | A value outside a later pattern is the ninth | Impossible for stored traces, open for new ones | [The marker does not tell what was erased behind it](../bugs/outdated-identities-that-remain.md#the-ninth-value) |
 
+## The open parts
+
+A second search for a proof found none. In each of these the deciding bytes are present at some time, so only a cost or a format stands against a fix. Each that can leave or remove a record against the requirements has an expected failure and a known issue.
+
+| Part | Why it is no proof | Expected failure |
+|---|---|---|
+| Two longer keys in a new trace | The record has both keys when it arrives. | `TestNoTwoLongerKeysShareACount` |
+| Base64, compressed or binary content; metrics that 0.3.0 stored as spans | Each format decodes to one value. Only a private encoding is ambiguous, which is the row of an unknown layout. | `TestSubjectInBase64Matches`, for the kind |
+| Text beyond the limits | A larger limit finds it. | `TestSubjectBeyondTheLimitsOfTheMatcherMatches` |
+| Half of a trace ID | A 64-bit trace of another rider could have the same bytes, but with random IDs that history does not occur. | `TestHalfOfATraceIDIsThatTrace` |
+| The ninth value in a new trace | A marker could record whether a value was removed behind it. | `TestValueOutsideALaterPatternIsNoNinthRider` |
+
+The three open parts of K14 have neither, because they break no requirement:
+
+| Part | The requirement | Why it holds |
+|---|---|---|
+| Readable until the completion | After the completion, no query or download returns matching data. An export that overlaps an erasure is withdrawn. | The period ends before the completion. A part with a row that names the rider is withdrawn from the 202 on. One with only linked rows can be downloaded until the discovery; it is then withdrawn, and the receipt lists that download. |
+| An arrival beyond `link_horizon` is stored | Later arrivals that match are dropped, from senders that buffer up to six hours. | The drops last 12 hours after the completion, twice that time. A record that names the rider is dropped for ever, with the linked ones of its batch. |
+| On disk for minutes after a late link | No completion is early, and nothing matching is returned after it. | At the completion no record tied that trace to the rider. The record that does is dropped, and from its 200 on no read returns the others. |
+
 ## Longer keys
 
 A link row has the digest of a value and one of 61 counters, and not its key. `TestOwnerOfALongerKeyDoesNotDetermineThatKey` finds a key whose owners equal those of `driver_user_id`. Once the record is gone and `driver_user_id` is declared as another party's, one history needs the veto withdrawn and the other needs it kept. For a later `value_pattern` the digest would have to be reversed.

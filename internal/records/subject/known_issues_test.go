@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/torvik/tombline/internal/records/record"
@@ -19,6 +20,22 @@ func TestSubjectInBase64Matches(t *testing.T) {
 		violation = errors.New("the record does not match")
 	}
 	require.ExpectFailure(t, "an ID in base64, compressed or binary content is not erased", violation)
+}
+
+func TestSubjectBeyondTheLimitsOfTheMatcherMatches(t *testing.T) {
+	matcher := newMatcher(t, subject.Rules{})
+	isFound := func(valueBytes int) bool {
+		value := strings.Repeat("7", valueBytes)
+		return slices.Contains(findTextSubjects(matcher, "login user_id="+value), digestSubject(t, matcher, "user.id", value))
+	}
+	if !isFound(subject.MaxTextValueBytes) {
+		t.Errorf("a value of %d bytes does not match", subject.MaxTextValueBytes)
+	}
+	var violation error
+	if !isFound(subject.MaxTextValueBytes + 1) {
+		violation = errors.New("the record does not match")
+	}
+	require.ExpectFailure(t, "an ID in text beyond the limits of the matcher is not erased", violation)
 }
 
 func TestNoTwoLongerKeysShareACount(t *testing.T) {
