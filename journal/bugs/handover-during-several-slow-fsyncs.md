@@ -20,6 +20,6 @@ Real processes, eight clients, two to six handovers each. Three of those at 0.9 
 
 **Cost.** The partition stays on a slow disk 2 to 5 s longer in the mean, and its slowest batch took 5 s instead of 3.7. A node that stops gives its handovers 2 s, so on such a disk it can leave an election.
 
-**Limit.** Above about a second, the pending fsyncs outlast the timeout of an append, and above 2 s the leader does not wait. To respond in time, it would have to apply committed entries before it has synced them, which was not tried. That is a known issue.
+**Limit.** Above about a second, the pending fsyncs outlast the timeout of an append, and above 2 s the leader does not wait. To respond in time, it would have to apply committed entries before it has synced them, which was not built: the Raft library applies only synced entries beside asynchronous writes, and a flush would not cover a batch that is acknowledged without being applied (I12). That is a known issue.
 
 **Test.** `TestHandoverWaitsWhileTheFsyncsOfTheLeaderFinish` failed before. With a slow disk in all six changes of the leader, the restored scenario failed 2 of 70 seeds before, and none of 270 after.

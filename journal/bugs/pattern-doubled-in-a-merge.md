@@ -10,4 +10,4 @@
 
 **Below cluster version 3.** The old merge stays, and an independent tester (a model) showed that it still ended each data node after a recovery, so that the upgrade could not be finalized either. The leader now proposes the missing alternatives of a key in one rule change of the offer and none in the others, which every release applies alike. `TestAdoptionBelowClusterVersion3KeepsAWidenedPattern` covers it.
 
-**Cost.** Below version 3, an offer with a new alternative doubles the pattern once, which fails for one of about 500 bytes. An added backup still doubles it at each rule change, and is refused at the limit: finalize the upgrade first.
+**Cost.** Below version 3, an offer with a new alternative doubles the pattern once, which fails for one of about 500 bytes. An added backup still doubles it at each rule change, and is refused at the limit: finalize the upgrade first. No offer avoids the doubling, because the old merge extends twice whatever it is given. An ordinary rule change before the merge would, but the open erasures would then not wait for its backfill, which only a merge that changes the rules requires. That was not built.

@@ -92,6 +92,15 @@ The wait for storage also rested on a wrong guess: that a recovery discards the 
 - The retry of a diverted batch needs two partitions.
 - A binding takes about 30 bytes in the table and its index, and its record 8 more than another.
 
+### Why a partition with a quorum waits for one without
+
+`TestRegressions/batches-beside-a-partition-without-quorum` shows the second cost above. Let A, B and C hold the log of the owner, and let C and two logs of the target be down after a power loss. In one history no batch was diverted. In the other, B and C have committed a binding, the two logs of the target its batch, and B has been restored from a snapshot from before it, without a witness. The running nodes have equal bytes in both. The same request must be stored in the first, and must not be in the second, where it is a retry. So no rule of the new leader alone can end the wait, and [the timeout](#beyond-the-fault-model) that tried it has lost.
+
+| Option, not built | Why not |
+|---|---|
+| The controllers record that a partition may divert, and a leader without such a record skips the import | It changes the bytes, so it can work. But it is a new command and a lease on the path of ingest, it helps only a partition that has not diverted, and a controller on B is rolled back with it. |
+| Read the surviving log of the target | It can lack what the other two have committed. |
+
 ### What remains
 
 - The fence counts recoveries, so it does not stop a batch that is in flight throughout an undetected rollback, the election and the import.

@@ -10,7 +10,7 @@ Release 0.4.0 listed these as known bugs or leads.
 | The series of a PromQL request | Up to 96 MiB for each GiB, in 2 requests | Bounded, with a 422 beyond. The engine of Prometheus expands every selector into a list of series before it evaluates any, so streaming needs another engine. Not tried. |
 | The shared reads of the ledger head | | Already fixed: one goes with its last caller. |
 | Ledger entries of expired links | | [Fixed](../bugs/ledger-grows-with-expired-links.md) on the controllers and in backups. |
-| The tombstone journal of each node | 20 bytes for each link entry, 1.7 MB a day at one a second | Open, and not tried. Views hold offsets into that file, so a rewrite must keep the old one for them. `TestJournalForgetsExpiredLinkEntries` is the expected failure. |
+| The tombstone journal of each node | 20 bytes for each link entry, 1.7 MB a day at one a second | [Fixed](../bugs/journal-grows-with-expired-links.md). |
 
 ## A peak of 1.1 to 1.2 GiB under ingest
 

@@ -21,7 +21,7 @@ const (
 	linkFileInterval = 30 * time.Minute
 )
 
-// linkFile holds a linkRun, or consecutive link entries, each as one frame of the journal's format.
+// linkFile holds the journal, a linkRun, or consecutive link entries, each as one frame of the journal's format.
 type linkFile struct {
 	path string
 	file vfs.File

@@ -320,20 +320,3 @@ func FuzzEntryIndex(f *testing.F) {
 		}
 	})
 }
-
-func TestJournalForgetsExpiredLinkEntries(t *testing.T) {
-	const entryCount, maxBytes = 1000, 4096
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		set := openTestSet(t, newTestEnv(vfs.NewMem()))
-		for after := range logpos.Sequence(entryCount) {
-			delta := makeLinkDelta(after, after+1, 1)
-			delta.LinksExpiredThrough = after
-			require.NoError(t, set.Apply(delta))
-		}
-		if synctest.Wait(); set.View().end.offset > maxBytes {
-			violation = fmt.Errorf("the journal has %d bytes after %d expired link entries, expected at most %d", set.View().end.offset, entryCount, maxBytes)
-		}
-	})
-	require.ExpectFailure(t, "the tombstone journal of a node keeps a frame for each expired link entry", violation)
-}

@@ -10,9 +10,10 @@ import (
 
 const maintenanceRetryDelay = 10 * time.Second
 
-// runMaintenance resizes filters and merges runs and link runs until ctx ends.
+// runMaintenance resizes filters, merges runs and link runs, and compacts the journal until ctx ends.
 // It is the only goroutine that removes runs, so it reads them without a reference.
 func (s *Set) runMaintenance(ctx context.Context) {
+	compactor := journalCompactor{set: s}
 	for ctx.Err() == nil {
 		changed := s.Changed()
 		runs, links := s.index.listRuns(), s.links.state.Load()
@@ -25,6 +26,8 @@ func (s *Set) runMaintenance(ctx context.Context) {
 			err = s.links.shrinkFilter(ctx, oversized)
 		} else if inputs := s.links.selectMergeInputs(links.runs); len(inputs) > 0 && s.canRewrite(sumCounts(inputs, countRunSlots)*slotBytes) {
 			err = s.replaceLinkRuns(ctx, inputs)
+		} else if compactor.isDue() {
+			err = compactor.compactJournal(ctx)
 		} else {
 			select {
 			case <-changed:

@@ -40,7 +40,6 @@ import (
 type Set struct {
 	env       platform.Env
 	digestKey [32]byte
-	journal   vfs.File
 	index     index
 	links     linkLog
 	digester  link.Digester
@@ -102,12 +101,13 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 	if err := platform.CreateDirectory(env.FS, directory); err != nil {
 		return nil, err
 	}
-	journal, err := env.FS.OpenReadWrite(env.FS.PathJoin(directory, journalName), vfs.WriteCategoryUnspecified)
+	journalPath := env.FS.PathJoin(directory, journalName)
+	journal, err := env.FS.OpenReadWrite(journalPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, fmt.Errorf("open tombstone journal in %s: %w", directory, err)
 	}
 	s := &Set{
-		env: env, digestKey: digestKey, journal: journal, onCorruption: options.OnCorruption, getInitialMatcherVersion: options.GetInitialMatcherVersion,
+		env: env, digestKey: digestKey, onCorruption: options.OnCorruption, getInitialMatcherVersion: options.GetInitialMatcherVersion,
 		index: index{env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultFlushCount), memoryTable: map[record.SubjectDigest]logpos.Sequence{}},
 		links: linkLog{
 			env: env, directory: directory, flushCount: cmp.Or(options.FlushCount, defaultLinkFlushCount),
@@ -120,7 +120,7 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 	}
 	s.links.entryIndexes.maxBytes = min(s.links.maxFilterBytes/2, maxEntryIndexCacheBytes)
 	s.services.initialize(digestKey)
-	if err := s.load(); err != nil {
+	if err := s.load(newLinkFile(journalPath, journal)); err != nil {
 		releaseRuns(s.index.runs)
 		s.links.close()
 		return nil, errors.Join(fmt.Errorf("load tombstones from %s: %w", directory, err), journal.Close())
@@ -132,13 +132,13 @@ func OpenWithOptions(env platform.Env, directory string, digestKey [32]byte, opt
 	return s, nil
 }
 
-func (s *Set) load() error {
+func (s *Set) load(journal *linkFile) error {
 	// A killed process can leave frames that are readable but not durable.
-	if err := errors.Join(s.journal.SyncData(), platform.SyncDirectory(s.env.FS, s.index.directory)); err != nil {
+	if err := errors.Join(journal.file.SyncData(), platform.SyncDirectory(s.env.FS, s.index.directory)); err != nil {
 		return err
 	}
-	platform.EvictCleanPages(s.journal)
-	view, err := s.loadJournalAndLinks()
+	platform.EvictCleanPages(journal.file)
+	view, err := s.loadJournalAndLinks(journal)
 	if err != nil {
 		return err
 	}
@@ -159,10 +159,10 @@ func (s *Set) load() error {
 }
 
 // loadJournal returns the view of the intact frames that end below the sequence before, and what they say of link entries.
-func (s *Set) loadJournal(before logpos.Sequence) (view *View, summary Delta, err error) {
-	view = &View{set: s, checkpoints: []checkpoint{{}}}
+func (s *Set) loadJournal(journal *linkFile, before logpos.Sequence) (view *View, summary Delta, err error) {
+	view = &View{set: s, journal: journal, checkpoints: []checkpoint{{}}}
 	ruleChanges := []RuleChange{{Rules: subject.DefaultRules()}}
-	err = scanValidPrefix(s.journal, 0, func(delta Delta, frameBytes int) bool {
+	err = scanValidPrefix(journal.file, 0, func(delta Delta, frameBytes int) bool {
 		if delta.Through >= before {
 			return false
 		}
@@ -181,8 +181,8 @@ func (s *Set) loadJournal(before logpos.Sequence) (view *View, summary Delta, er
 }
 
 // loadJournalAndLinks returns the view of the longest prefix of the journal whose link entries are intact.
-func (s *Set) loadJournalAndLinks() (*View, error) {
-	view, summary, err := s.loadJournal(math.MaxUint64)
+func (s *Set) loadJournalAndLinks(journal *linkFile) (*View, error) {
+	view, summary, err := s.loadJournal(journal, math.MaxUint64)
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +192,7 @@ func (s *Set) loadJournalAndLinks() (*View, error) {
 	loadedThrough := s.links.state.Load().getLastEntry().sequence
 	if index := slices.IndexFunc(summary.linkEntries, func(entry linkEntrySize) bool { return entry.sequence > loadedThrough }); index >= 0 {
 		s.env.Logger.Warn("fetching the ledger again from an unreadable link entry on", "sequence", summary.linkEntries[index].sequence)
-		view, _, err = s.loadJournal(summary.linkEntries[index].sequence)
+		view, _, err = s.loadJournal(journal, summary.linkEntries[index].sequence)
 	}
 	return view, err
 }
@@ -211,7 +211,8 @@ func (s *Set) Close() error {
 	s.index.isClosed = true
 	releaseRuns(s.index.runs)
 	s.links.close()
-	return s.journal.Close()
+	s.View().journal.release()
+	return nil
 }
 
 // Apply adds the part of delta that the set lacks. That part is durable and in
@@ -287,10 +288,10 @@ func (s *Set) appendToJournal(view *View, delta Delta) error {
 		view.advance(part, len(frames)-start)
 		delta = delta.slice(part.Through, delta.Through)
 	}
-	if _, err := s.journal.WriteAt(frames, offset); err != nil {
+	if _, err := view.journal.file.WriteAt(frames, offset); err != nil {
 		return fmt.Errorf("write tombstone journal: %w", err)
 	}
-	if err := s.journal.SyncData(); err != nil {
+	if err := view.journal.file.SyncData(); err != nil {
 		s.writeError = fmt.Errorf("sync tombstone journal: %w", err)
 		s.env.Fail(s.writeError)
 	}

@@ -21,6 +21,8 @@ type View struct {
 	set   *Set
 	stamp watermark.Stamp
 	rules *ruleVersions
+	// journal is closed once a compaction has replaced it. end and checkpoints refer to that file.
+	journal *linkFile
 	// end is the end of the journal as of stamp.
 	end checkpoint
 	// checkpoints and recent are shared with later views, which only append to them.
@@ -149,7 +151,14 @@ func (v *View) scanAfter(after logpos.Sequence, visit func(Delta) bool) error {
 		visit(v.recent.slice(after, v.recent.Through))
 		return nil
 	}
-	err := scanJournal(v.set.journal, v.findCheckpoint(after), v.end.offset, func(delta Delta, _ int) bool {
+	if !v.journal.tryAcquire() {
+		if current := v.set.View(); current.journal != v.journal {
+			return current.Truncate(v.stamp.Sequence).scanAfter(after, visit)
+		}
+		return errClosed
+	}
+	defer v.journal.release()
+	err := scanJournal(v.journal.file, v.findCheckpoint(after), v.end.offset, func(delta Delta, _ int) bool {
 		through := min(delta.Through, v.stamp.Sequence)
 		return through <= after || visit(delta.slice(max(after, delta.After), through)) && through < v.stamp.Sequence
 	})
