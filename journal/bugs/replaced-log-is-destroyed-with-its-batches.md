@@ -16,4 +16,4 @@ It does not scrub them meanwhile, as the first analysis required. It acknowledge
 
 **A second failure of that seed.** Before cluster version 3, a vetoed mention has [no flag](retry-beside-a-vetoed-mention.md) that tells it from a shared trace, so a retry leaves out the records of that trace. 8 of 8 runs failed on that. 38f6e094 made the check count such a trace as shared. Two reviews found that this hid [a bug of the product](lost-retry-omits-another-rider.md), so that exemption is removed again.
 
-**Not explained.** The seed still failed in 5 of 7 runs, once as above. In three, the retry of a wholly lost batch rejected more records than the check allows. The candidate traces have up to 8 values, of which several were erased, and often a malformed record. In one, a count had records of a batch that must have none (`unexpected_record`), before any disk was lost.
+**Its other failures.** The retries that rejected too many records met [deferred links](lost-retry-omits-another-rider.md). The `unexpected_record` was [a refused attempt that a resend had stored](refused-attempt-stored-by-a-resend.md).

@@ -133,6 +133,35 @@ func loseWinnerOfOverwrittenAttempt(i simulator.Injector) {
 	requireCount(i, newEventCount(winnerEventName), 1)
 }
 
+// resendRefusedAttempt lets another payload take the ID of an attempt before its deposed leader returns. That resends
+// the attempt, because another replica has restarted.
+func resendRefusedAttempt(i simulator.Injector) {
+	const winnerEventName = "winning-batch"
+	i.Sleep(20 * time.Second)
+	deposed, follower := findLogMachines(i)
+	endIsolation := i.Isolate(deposed)
+	// The first entry of the next term replaces this batch.
+	sender, _ := client.NewSender(client.SenderConfig{URLs: []string{deposed.GetURL()}, HTTPClient: i.HTTPClient}) // The URL is valid.
+	defer sender.Close()
+	ctx, cancel := context.WithTimeout(i.Ctx, 200*time.Millisecond)
+	defer cancel()
+	_, err := sender.Send(ctx, client.Batch{ID: "earlier", Signal: client.SignalLogs, Body: otlp.AppendRequest(nil, record.Logs, []record.Row{{Signal: record.Logs, Time: 1}})})
+	if err == nil || sendAttempt(i, deposed, attemptEventName, 300*time.Millisecond) == nil {
+		i.Failf("an isolated leader has acknowledged a batch")
+	}
+	// The restart discards the messages that the isolation has delayed.
+	startDeposed := deposed.HoldDown(simulator.StopKill)
+	follower.HoldDown(simulator.StopKill)()
+	if err := sendAttempt(i, follower, winnerEventName, time.Minute); err != nil {
+		i.Failf("the other payload fails: %v", err)
+	}
+	endIsolation()
+	startDeposed()
+	i.Sleep(20 * time.Second)
+	requireCount(i, newEventCount(attemptEventName), 0)
+	requireCount(i, newEventCount(winnerEventName), 1)
+}
+
 // conflictWithErasedBatch reuses the ID of a batch without a stored record, while a log replica is down and no other batch arrives.
 func conflictWithErasedBatch(i simulator.Injector) {
 	waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(attemptSubject))
@@ -251,6 +280,7 @@ func init() {
 		"last-copy-in-an-overwritten-entry":    func(i simulator.Injector) { loseRetryOfOverwrittenAttempt(i, false) },
 		"erased-copy-in-an-overwritten-entry":  func(i simulator.Injector) { loseRetryOfOverwrittenAttempt(i, true) },
 		"refused-copy-in-an-overwritten-entry": loseWinnerOfOverwrittenAttempt,
+		"resend-of-a-refused-attempt":          resendRefusedAttempt,
 		"conflict-with-an-erased-batch":        conflictWithErasedBatch,
 		"last-copy-in-a-destroying-log":        func(i simulator.Injector) { loseBatchesBesideDestroyingLog(i, false) },
 		"last-copy-in-a-late-destroying-log":   func(i simulator.Injector) { loseBatchesBesideDestroyingLog(i, true) },

@@ -209,7 +209,13 @@ func (o *OverwriteRepair) isInDivergedTail(offset logpos.Offset, history *partit
 	o.log.Mutex.Lock()
 	defer o.log.Mutex.Unlock()
 	commonOffset, isKnown := o.log.State.Terms.FindCommonOffset(history.Terms)
-	return isKnown && commonOffset < min(o.log.State.Offset, history.Through) && offset > o.log.State.Offset
+	through := min(o.log.State.Offset, history.Through)
+	// The tag of a term follows its first entry, so a log that ends between the two only seems to differ.
+	local, leader := o.log.State.Terms.FindTerm(through), history.Terms.FindTerm(through)
+	if local.Number == leader.Number && local.Start == leader.Start && (local.Tag == 0 || leader.Tag == 0) {
+		return false
+	}
+	return isKnown && commonOffset < through && offset > o.log.State.Offset
 }
 
 // findIntactTerm returns a term since which every other log replica has been running, so that none has lost an entry of it.
