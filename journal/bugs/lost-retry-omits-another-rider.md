@@ -36,7 +36,7 @@ Half of the later runs had the fix without the rule for pending markers and the 
 
 **Earlier attempts.** Counting a vetoed tombstone as a stored owner unless it is a release left 5 of 5 runs failing. Ignoring all releases passed 4 of 4 and was not committed, rightly: a deferred link can follow the erasure that has applied its owner.
 
-**What is left.** A record without an identity is still left out of a shared trace with an erased person, whose other erased subjects may have no tombstone. So it is beside a mention that release 0.4.0 has found vetoed, which may have been a stored owner.
+**What is left.** A record without an identity is still left out of a shared trace with an erased person, whose other erased subjects may have no tombstone. So it is beside a mention that discovery has found vetoed below cluster version 3, unless the filing had released it. That tombstone has the same bytes whether a round has stored the mention before its veto, or none has: `WasAlwaysVetoed` is a new field, which needs that version. The seed 6000188 fails on this in 3 of 4 runs, and the check does not excuse it. `TestRowIsRestorableBesideALastingVetoBelowClusterVersion3` is the expected failure.
 
 **Tests.** `TestSharedTraceMayHaveLostExactlyTheRowsThatAnErasedOwnerRemoves` compares both functions with the removal of stored rows. It failed before the fix, as did `TestReleasedMentionHasRemovedNoRowOfAnotherRider`, `TestOwnerThatIsReleasedBeforeItsErasureHasRemovedNoRow` and the scenario `retry-in-a-shared-trace`, which counted 344 of 400. That scenario also requires that the erased record of its batch stays absent.
 

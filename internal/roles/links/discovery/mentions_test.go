@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -75,6 +76,21 @@ func TestRowIsRestorableUnlessARoundHasStoredTheVetoedMentionOfItsTrace(t *testi
 			}
 		}
 	})
+}
+
+func TestRowIsRestorableBesideALastingVetoBelowClusterVersion3(t *testing.T) {
+	var violation error
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.clusterMap.ClusterVersion = 2
+		c.commitWindow([]record.Row{c.makeTraceLinkRow(1, makeIdentity(2), makeMention(1))})
+		_, err := c.runPass(c.eraseRider(1))
+		require.NoError(t, err)
+		mayBeRemoved, err := c.tombstones.View().MayHaveRemoved(&record.Row{Signal: record.Logs, TraceID: [16]byte{1}})
+		if require.NoError(t, err); mayBeRemoved {
+			violation = errors.New("MayHaveRemoved() = true for a row without a subject, expected false")
+		}
+	})
+	require.ExpectFailure(t, "a veto from before cluster version 3 keeps a retry from storing the unnamed records of its trace", violation)
 }
 
 func TestReadAfterAMentionCoversAPartitionAddedSinceTheStartOfThePass(t *testing.T) {
