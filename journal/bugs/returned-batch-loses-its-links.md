@@ -8,4 +8,12 @@
 
 **Test.** `erasure-during-the-return-of-a-log` kept 27 to 32 of 255 linked records in 3 of 3 runs without the fix. Its first version passed without it, because no link shard was lost.
 
-**Not covered.** A replica that a log recovery discards, and one of a conflicting history, return rows by the same function and have no scrub. That is from reading, and was not reproduced.
+**A discarded replica** returns rows by the same function and has no scrub. That lead from reading was right: `erasure-during-the-return-of-a-replaced-log` served 22 of 255 linked records after the erasure. Such a replica now resends, before it is destroyed, the link rows of each returned trace that names an erased subject. That also covers a conflicting history, which has no test of it.
+
+| Option | Verdict |
+|---|---|
+| Derive the links in its spill, as a running replica does | Nothing reports the derived links of a released spill. Not built. |
+| Resend only the markers | The identity that vetoes a mention can be lost with the same link row, so the search would erase another person's trace. Not built. |
+| **Resend the whole link rows, merged across its batches** | Chosen. `vetoes-in-the-return-of-a-replaced-log` keeps every vetoed trace. |
+
+It costs one more decoding of those batches, and one commit for 1,000 such traces. A batch older than `link_horizon` resends no links. A veto that only another released replica has can still come too late.

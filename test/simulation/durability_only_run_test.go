@@ -53,4 +53,7 @@ func init() {
 	beforeWindow := scenarios["last-copy-in-a-failed-first-round"]
 	beforeWindow.Seed = 4
 	scenarios["last-copy-in-a-failed-round-before-a-surviving-window"] = beforeWindow
+	// With this one, the workload also files an erasure between the recovery and the return of the rows.
+	beforeWindow.Seed = 10
+	scenarios["last-copy-in-a-failed-round-beside-a-later-erasure"] = beforeWindow
 }

@@ -354,7 +354,21 @@ const delayedEventName, unnamedEventName = "delayed-batch", "delayed-unnamed"
 
 // delayReturnOfLog destroys the disks of one shard of each of lostKinds while the log of a stopped follower has rows, each with its own trace.
 // Those for which hasSubject is true name a subject. That of the first is erased, so the batch has a drop. The follower cannot read the other shards until reconnect.
-func delayReturnOfLog(i simulator.Injector, hasSubject func(number int) bool, lostKinds ...layout.ShardKind) (leader, follower *simulator.Machine, rows []record.Row, reconnect func()) {
+func delayReturnOfLog(i simulator.Injector, hasSubject func(number int) bool, isReplaced bool, lostKinds ...layout.ShardKind) (leader, follower *simulator.Machine, rows []record.Row, reconnect func()) {
+	for number := range 256 {
+		name, text := unnamedEventName, "started"
+		if hasSubject(number) {
+			name, text = delayedEventName, verify.SubjectKey+"="+getResentSubject(number).Value
+		}
+		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), text)
+		rows = append(rows, record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, byte(number)}, Time: 1, Name: []byte(name), Body: body})
+	}
+	leader, follower, reconnect = delayReturnOfRows(i, rows, isReplaced, lostKinds...)
+	return leader, follower, rows, reconnect
+}
+
+// delayReturnOfRows is delayReturnOfLog for rows. With isReplaced, the replica of the follower is replaced while it is stopped.
+func delayReturnOfRows(i simulator.Injector, rows []record.Row, isReplaced bool, lostKinds ...layout.ShardKind) (leader, follower *simulator.Machine, reconnect func()) {
 	for range 4 {
 		i.AddMachine([]cluster.Role{cluster.RoleStorage, cluster.RoleQuery})
 	}
@@ -364,18 +378,12 @@ func delayReturnOfLog(i simulator.Injector, hasSubject func(number int) bool, lo
 	waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(getResentSubject(0)))
 	newBatchSeries(i).sendNewBatches(1)
 	i.Sleep(15 * time.Second)
-	for number := range 256 {
-		name, text := unnamedEventName, "started"
-		if hasSubject(number) {
-			name, text = delayedEventName, verify.SubjectKey+"="+getResentSubject(number).Value
-		}
-		body := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), text)
-		rows = append(rows, record.Row{Signal: record.Logs, TraceID: [16]byte{1, 2, byte(number)}, Time: 1, Name: []byte(name), Body: body})
-	}
 	deliverLogsTo(i, leader, delayedEventName, rows)
 	i.Sleep(300 * time.Millisecond)
 	startHolder := follower.HoldDown(simulator.StopKill)
-	i.Sleep(40 * time.Second)
+	if i.Sleep(40 * time.Second); isReplaced {
+		replaceStoppedLog(i)
+	}
 	description, windows := i.WaitForCluster("the nodes", func(*client.Cluster) bool { return true }), readNewestLayout(i).Windows
 	var holders []cluster.NodeID
 	for _, kind := range lostKinds {
@@ -394,14 +402,22 @@ func delayReturnOfLog(i simulator.Injector, hasSubject func(number int) bool, lo
 		reconnects = append(reconnects, i.BlockLink(follower.Name, storage.Name))
 	}
 	i.AttestDisks(description, lost, removedDisks)
-	i.RecoverPartitions(len(lost))
-	return leader, follower, rows, simulator.CombineEnds(reconnects)
+	if isReplaced {
+		// The repair ends only after reconnect, so the caller must call RecoverPartitions.
+		i.RetryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
+			_, err := i.RecoverPartition(ctx, c, 0)
+			return err
+		})
+	} else {
+		i.RecoverPartitions(len(lost))
+	}
+	return leader, follower, simulator.CombineEnds(reconnects)
 }
 
 // retryBeforeReturnOfLog requires records of the lost shard after delayReturnOfLog, and with isRetried after two retries of
 // the batch. Those restore only the records with a subject, because the batch has a drop.
 func retryBeforeReturnOfLog(i simulator.Injector, isRetried bool) {
-	leader, _, rows, reconnect := delayReturnOfLog(i, func(number int) bool { return number%2 == 0 }, layout.RowShard)
+	leader, _, rows, reconnect := delayReturnOfLog(i, func(number int) bool { return number%2 == 0 }, false, layout.RowShard)
 	survivingCount := readCount(i, newEventCount(unnamedEventName))
 	if isRetried {
 		deliverLogsTo(i, leader, delayedEventName, rows)
@@ -423,8 +439,8 @@ func retryBeforeReturnOfLog(i simulator.Injector, isRetried bool) {
 
 // eraseDuringReturnOfLog erases every subject of delayReturnOfLog while the follower waits for the
 // controllers. Only its log links the traces whose row shard and link shard are lost.
-func eraseDuringReturnOfLog(i simulator.Injector) {
-	leader, follower, rows, reconnect := delayReturnOfLog(i, func(int) bool { return true }, layout.RowShard, layout.LinkShard)
+func eraseDuringReturnOfLog(i simulator.Injector, isReplaced bool) {
+	leader, follower, rows, reconnect := delayReturnOfLog(i, func(int) bool { return true }, isReplaced, layout.RowShard, layout.LinkShard)
 	var children []record.Row
 	var subjects []client.Subject
 	for number := 1; number < len(rows); number++ {
@@ -445,16 +461,49 @@ func eraseDuringReturnOfLog(i simulator.Injector) {
 			return err
 		})
 	}
-	simulator.CombineEnds(reconnects)()
+	if simulator.CombineEnds(reconnects)(); isReplaced {
+		i.RecoverPartitions(2)
+	}
 	i.Sleep(2 * time.Minute)
 	requireNoRecords(i, client.CountRequest{QueryRequest: client.QueryRequest{Selection: linkedSelection}})
 }
 
+// returnVetoedMentions erases subjects that only mentions in the log of a replaced follower name, beside the identities of other
+// people. The links of those traces are lost, and their other records must stay.
+func returnVetoedMentions(i simulator.Injector) {
+	const traceCount, childName = 128, "vetoed-child"
+	var rows, children []record.Row
+	var subjects []client.Subject
+	for number := range traceCount {
+		trace := [16]byte{3, 4, byte(number)}
+		for _, text := range []string{fmt.Sprint("user.id=", 51000000+number), fmt.Sprint("user_", 48213000+number)} {
+			rows = append(rows, record.Row{Signal: record.Logs, TraceID: trace, Time: 1, Body: protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), text)})
+		}
+		children = append(children, record.Row{Signal: record.Logs, TraceID: trace, Time: 1, Name: []byte(childName)})
+		subjects = append(subjects, client.Subject{Key: verify.SubjectKey, Value: fmt.Sprint(48213000 + number)})
+	}
+	leader, _, reconnect := delayReturnOfRows(i, rows, true, layout.RowShard, layout.LinkShard)
+	for group := range slices.Chunk(subjects, 16) {
+		i.RetryUntilSuccess("the filing", func(ctx context.Context, c *client.Client) error {
+			_, err := c.FileErasure(ctx, client.ErasureRequest{Subjects: group})
+			return err
+		})
+	}
+	reconnect()
+	i.RecoverPartitions(2)
+	i.Sleep(time.Minute)
+	deliverLogsTo(i, leader, "children", children)
+	i.Sleep(10 * time.Second)
+	requireCount(i, newEventCount(childName), traceCount)
+}
+
 func init() {
 	for name, run := range map[string]func(simulator.Injector){
-		"retry-before-the-return-of-a-log":   func(i simulator.Injector) { retryBeforeReturnOfLog(i, true) },
-		"delayed-return-of-a-log":            func(i simulator.Injector) { retryBeforeReturnOfLog(i, false) },
-		"erasure-during-the-return-of-a-log": eraseDuringReturnOfLog,
+		"retry-before-the-return-of-a-log":            func(i simulator.Injector) { retryBeforeReturnOfLog(i, true) },
+		"delayed-return-of-a-log":                     func(i simulator.Injector) { retryBeforeReturnOfLog(i, false) },
+		"erasure-during-the-return-of-a-log":          func(i simulator.Injector) { eraseDuringReturnOfLog(i, false) },
+		"erasure-during-the-return-of-a-replaced-log": func(i simulator.Injector) { eraseDuringReturnOfLog(i, true) },
+		"vetoes-in-the-return-of-a-replaced-log":      returnVetoedMentions,
 	} {
 		scenarios[name] = simulator.Scenario{
 			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true, HasSmallTasks: true, Run: run,

@@ -16,7 +16,7 @@ var intermittentIssues = []struct {
 	scenarioNames  []string
 	failurePattern *regexp.Regexp
 }{{
-	name: "a failed run omits records with a trace if the window after their lost one survives", scenarioNames: []string{"last-copy-in-a-failed-round-before-a-surviving-window"},
+	name: "a failed run omits records with a trace if the window after their lost one survives, and an erasure follows the loss", scenarioNames: []string{"last-copy-in-a-failed-round-beside-a-later-erasure"},
 	failurePattern: regexp.MustCompile(`FAILURE: history, which starts at [^ ]+ \[missing_record: `),
 }}
 

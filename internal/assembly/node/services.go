@@ -172,7 +172,7 @@ func (n *node) startReplicas() (err error) {
 		n.shards, err = shard.Start(n.env, shard.Config{
 			Directory: n.getPath(datadir.Shards), View: n.agent, Layouts: n.layouts, Transport: n.transport, Stores: n.stores,
 			Tombstones: n.tombstones, IsDiskLow: n.disk.IsLow, CanRewrite: n.disk.CanRewrite, RebuildLimiter: rebuildLimiter, ReportSoon: n.agent.ReportSoon,
-			RoundInterval: n.Config.RegroupInterval,
+			RoundInterval: n.Config.RegroupInterval, GetAnnouncedVersion: n.layouts.GetAnnouncedVersion,
 		})
 		if err != nil {
 			return err

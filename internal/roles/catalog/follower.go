@@ -85,11 +85,15 @@ func (f *Follower) WaitForLayout(ctx context.Context, version layout.Version) (*
 
 // WaitForAnnounced waits for the highest version that was passed to Announce.
 func (f *Follower) WaitForAnnounced(ctx context.Context) error {
-	f.mutex.Lock()
-	announced := f.announced
-	f.mutex.Unlock()
-	_, err := f.WaitForLayout(ctx, announced)
+	_, err := f.WaitForLayout(ctx, f.GetAnnouncedVersion())
 	return err
+}
+
+// GetAnnouncedVersion returns the highest version that was passed to Announce.
+func (f *Follower) GetAnnouncedVersion() layout.Version {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.announced
 }
 
 func (f *Follower) addWaiters(version layout.Version, count int) {

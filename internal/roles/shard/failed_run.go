@@ -9,14 +9,14 @@ import (
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/replication/transport"
+	"github.com/torvik/tombline/internal/roles/catalog"
 )
 
 // successorWindowCount windows can have the rows of a failed round, since those of a lost source wait for one more.
 const successorWindowCount = 2
 
 // ReturnRowsFunc stores those of the rows of a run that no shard or replica has. forEachRow can be called repeatedly.
-// isEveryShardLost is set if no row shard survives that can have held them.
-type ReturnRowsFunc func(ctx context.Context, forEachRow func(visit func(*record.Row) error) error, isEveryShardLost bool) error
+type ReturnRowsFunc func(ctx context.Context, forEachRow func(visit func(*record.Row) error) error, loss layout.RunLoss) error
 
 // SetReturnRows lets h delete the runs of failed rounds that may be the last copy of their rows.
 func (h *Host) SetReturnRows(returnRows ReturnRowsFunc) { h.returnRows.Store(&returnRows) }
@@ -39,10 +39,29 @@ func (h *Host) HasFailedRun() bool {
 	defer h.mutex.Unlock()
 	for _, held := range h.scheduled {
 		if _, isFailed := findFailedRound(current, held); isFailed {
+			h.observeLinks()
 			return true
 		}
 	}
 	return false
+}
+
+// linkState is a layout, and a sequence whose erasures had completed before it.
+type linkState struct {
+	layout    *layout.Layout
+	completed logpos.Sequence
+}
+
+// observeLinks updates h.linkState, unless the layout is outdated or has lost links.
+func (h *Host) observeLinks() {
+	if h.config.GetAnnouncedVersion == nil {
+		return
+	}
+	completed := h.config.View.Completed().Sequence
+	announced := h.config.GetAnnouncedVersion()
+	if current := h.config.Layouts.Layout(); current.Version >= announced && !catalog.HasLostLinks(current) {
+		h.linkState.Store(&linkState{current, completed})
+	}
 }
 
 // releaseFailedRun returns nil once the run of a failed round in held, if any, may be deleted. A later
@@ -53,8 +72,7 @@ func (h *Host) releaseFailedRun(ctx context.Context, held *localShard) error {
 	if !isFailed {
 		return nil
 	}
-	successors := slices.DeleteFunc(slices.Clone(current.Windows), func(window *layout.Window) bool { return window.IsEmpty() || window.Through <= round })
-	isIntact, hasLostShard, hasSurvivingShard := map[cluster.NodeID]bool{}, false, false
+	isIntact, hasLostShard := map[cluster.NodeID]bool{}, false
 	checkHolder := func(node cluster.NodeID) bool {
 		if _, isKnown := isIntact[node]; !isKnown && !h.config.View.IsDown(node) {
 			ctx, cancel := context.WithTimeout(transport.WithFailover(ctx), describeTimeout)
@@ -64,13 +82,13 @@ func (h *Host) releaseFailedRun(ctx context.Context, held *localShard) error {
 		}
 		return isIntact[node]
 	}
-	for _, window := range successors[:min(len(successors), successorWindowCount)] {
+	for _, window := range listSuccessors(current, round) {
 		for _, placement := range window.Shards[layout.RowShard] {
 			// Holders that do not respond may be lost.
 			if !placement.IsLost && !slices.ContainsFunc(placement.Holders, checkHolder) {
 				return errNotReady
 			}
-			hasLostShard, hasSurvivingShard = hasLostShard || placement.IsLost, hasSurvivingShard || !placement.IsLost
+			hasLostShard = hasLostShard || placement.IsLost
 		}
 	}
 	if !hasLostShard {
@@ -80,7 +98,29 @@ func (h *Host) releaseFailedRun(ctx context.Context, held *localShard) error {
 	if returnRows == nil {
 		return errNotReady
 	}
+	earlier := h.linkState.Load()
 	return (*returnRows)(ctx, func(visit func(*record.Row) error) error {
 		return held.chain.ForEachAttemptRow(logpos.Offset(round), visit)
-	}, !hasSurvivingShard)
+	}, describeRunLoss(earlier.layout, current, round, earlier.completed))
+}
+
+// listSuccessors returns the windows of current that can have the rows of the failed round.
+func listSuccessors(current *layout.Layout, round layout.Round) []*layout.Window {
+	successors := slices.DeleteFunc(slices.Clone(current.Windows), func(window *layout.Window) bool { return window.IsEmpty() || window.Through <= round })
+	return successors[:min(len(successors), successorWindowCount)]
+}
+
+// describeRunLoss describes the loss of rows of the failed round in current. The erasures through completed had completed before the layout earlier.
+func describeRunLoss(earlier, current *layout.Layout, round layout.Round, completed logpos.Sequence) (loss layout.RunLoss) {
+	hasExpiredLinks := func(window *layout.Window) bool { return window.HasExpiredLinks }
+	hadLostLinks := catalog.HasLostLinks(earlier)
+	if !hadLostLinks && !slices.ContainsFunc(listSuccessors(earlier, round), hasExpiredLinks) {
+		loss.LinkedThrough = completed
+	}
+	successors := listSuccessors(current, round)
+	loss.HasExpiredLinks = slices.ContainsFunc(successors, hasExpiredLinks)
+	loss.IsTotal = !hadLostLinks && !slices.ContainsFunc(successors, func(window *layout.Window) bool {
+		return slices.ContainsFunc(window.Shards[layout.RowShard], func(placement layout.Shard) bool { return !placement.IsLost })
+	})
+	return loss
 }

@@ -51,6 +51,8 @@ type Config struct {
 	ReportSoon func()
 	// RoundInterval is 0 if no rounds run.
 	RoundInterval time.Duration
+	// GetAnnouncedVersion, unless nil, returns the version of a layout that is at least as new as an earlier View.Completed.
+	GetAnnouncedVersion func() layout.Version
 }
 
 // Host is the shards of one node. It is safe for concurrent use.
@@ -63,6 +65,8 @@ type Host struct {
 	// jobsChanged fires when a job is planned.
 	jobsChanged platform.Notifier
 	returnRows  atomic.Pointer[ReturnRowsFunc]
+	// linkState is the last one without lost links that HasFailedRun has seen, or that of Start.
+	linkState atomic.Pointer[linkState]
 
 	// mutex is taken before the locks of set, and is not held during I/O.
 	mutex  sync.Mutex
@@ -89,6 +93,7 @@ func Start(env platform.Env, config Config) (*Host, error) {
 		config: config, logger: env.Logger, set: set, cancel: cancel, localWindows: map[layout.WindowID]localWindow{},
 		shards: map[layout.ShardID]*localShard{}, scheduled: map[layout.ShardID]*localShard{}, reports: map[layout.ShardID]layout.ShardReport{},
 	}
+	h.linkState.Store(&linkState{layout: config.Layouts.Layout()})
 	for _, name := range set.ListShardNames() {
 		id, isValid := parseShardID(name)
 		if !isValid {

@@ -41,7 +41,7 @@ type DiscardedReplica struct {
 // It fails without a leader, and while storage or a shard is missing, because a recovery may follow.
 func (d *DiscardedReplica) ResendBatches(ctx context.Context) (err error) {
 	if d.storage == nil {
-		d.storage = newStorageWatch(d.Log)
+		d.storage, d.Resender.returnedLinks = newStorageWatch(d.Log), &returnedLinks{}
 	}
 	d.storage.observeStorage(d.Log.GetPlacement())
 	d.storage.observeShards(d.Log.Layouts.Layout().Windows)
@@ -167,7 +167,7 @@ func (d *DiscardedReplica) resendCopies(ctx context.Context, recovered recovered
 			return err
 		}
 	}
-	return nil
+	return d.Resender.returnedLinks.resendErasedLinks(ctx, d.Log, d.Resender)
 }
 
 // isLeaderFollowed reports whether another log replica has a leader, which a broken link can hide from this node.

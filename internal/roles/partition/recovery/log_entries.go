@@ -36,11 +36,11 @@ func (r Resender) resendEntry(ctx context.Context, log *raftlog.Log, logEntry en
 // returnLostRows stores the rows of entry, which is committed, that a partial loss of partition has taken.
 func (r Resender) returnLostRows(ctx context.Context, log *raftlog.Log, partition *cluster.Partition, entry entryCopy) error {
 	decoded, err := logentry.Decode(entry.Data)
-	if err != nil || decoded.RowCount == 0 || hasExpired(log, &decoded.Record) {
+	if err != nil || !decoded.HasContent() || hasExpired(log, &decoded.Record) {
 		return err
 	}
 	var batch record.Batch
-	if err := logentry.DecodePayload(&batch, decoded.Payload); err != nil {
+	if err := logentry.DecodeRows(&batch, entry.Data); err != nil {
 		return err
 	}
 	return r.returnRows(ctx, log, partition, entry.Offset, batch.Rows, decoded.Record.ArrivalSeconds)
@@ -64,8 +64,16 @@ func (r Resender) returnReplayedRows(ctx context.Context, log *raftlog.Log, batc
 
 var errNoRestorer = errors.New("the node cannot read the stored rows yet")
 
-// returnRows stores those of rows, a copy in log of the batch at offset, that a partial loss of partition has taken. It ignores link rows.
+// returnRows stores those of rows, a copy in log of the batch at offset, that a partial loss of partition has taken.
 func (r Resender) returnRows(ctx context.Context, log *raftlog.Log, partition *cluster.Partition, offset logpos.Offset, rows []record.Row, arrivalSeconds uint64) error {
+	if r.returnedLinks != nil {
+		if len(r.returnedLinks.rowsByTrace) >= maxReturnedTraceCount {
+			if err := r.returnedLinks.resendErasedLinks(ctx, log, r); err != nil {
+				return err
+			}
+		}
+		r.returnedLinks.addBatch(log, rows, arrivalSeconds)
+	}
 	if rows = slices.DeleteFunc(slices.Clone(rows), func(row record.Row) bool { return row.Signal == record.Links }); len(rows) == 0 {
 		return nil
 	}

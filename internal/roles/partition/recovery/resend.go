@@ -34,6 +34,8 @@ type Resender struct {
 	ReportErasedLinks func(ctx context.Context, links string) error
 	// GetRestorer returns nil until the node can read.
 	GetRestorer func() *Restorer
+	// returnedLinks is nil except for a discarded replica.
+	returnedLinks *returnedLinks
 }
 
 // Resend stores batch and counts its drops once, however many of its holders resend it. An acknowledged batch keeps its first response.

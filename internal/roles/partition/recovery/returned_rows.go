@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/base/status"
 	"github.com/torvik/tombline/internal/records/otlp"
@@ -83,7 +84,7 @@ func (r *Restorer) restoreAsReturnedPart(ctx context.Context, request *protocol.
 }
 
 // ReturnRows implements shard.ReturnRowsFunc.
-func (r *Restorer) ReturnRows(ctx context.Context, forEachRow func(visit func(*record.Row) error) error, isEveryShardLost bool) error {
+func (r *Restorer) ReturnRows(ctx context.Context, forEachRow func(visit func(*record.Row) error) error, loss layout.RunLoss) error {
 	clusterMap := r.View.Map()
 	if !cluster.ReturnedRowsGate.IsOpen(clusterMap.ClusterVersion) {
 		return nil
@@ -116,9 +117,10 @@ func (r *Restorer) ReturnRows(ctx context.Context, forEachRow func(visit func(*r
 	returns, ctx := errgroup.WithContext(ctx)
 	returns.SetLimit(maxConcurrentReturnCount)
 	for position, rows := range missing {
-		// A window that has opened since a total loss can count among those of isEveryShardLost.
-		isTotal := isEveryShardLost || isTotalLoss(clusterMap.FindPartition(position.partition), position.offset)
-		returns.Go(func() error { return r.returnBatch(ctx, position, rows, isTotal) })
+		// A window that has opened since a total loss can count among those of loss.IsTotal.
+		batchLoss := loss
+		batchLoss.IsTotal = loss.IsTotal || isTotalLoss(clusterMap.FindPartition(position.partition), position.offset)
+		returns.Go(func() error { return r.returnBatch(ctx, position, rows, batchLoss) })
 	}
 	return returns.Wait()
 }
@@ -140,7 +142,7 @@ func (r *Restorer) ReturnLoggedRows(ctx context.Context, partition *cluster.Part
 	if err := r.checkCopiesRepaired(ctx, stored); err != nil {
 		return err
 	}
-	return r.returnBatch(ctx, batchPosition{partition.ID, offset}, missing, isTotalLoss(partition, offset))
+	return r.returnBatch(ctx, batchPosition{partition.ID, offset}, missing, layout.RunLoss{IsTotal: isTotalLoss(partition, offset)})
 }
 
 // isTotalLoss reports whether the only partial loss of the batch at offset has left no row shard. No erasure can then have
@@ -194,12 +196,12 @@ func (r *Restorer) findMissingPositions(ctx context.Context, clusterMap *cluster
 }
 
 // returnBatch stores rows, which are missing at position, unless an earlier part has them or a retry has restored the batch.
-func (r *Restorer) returnBatch(ctx context.Context, position batchPosition, rows []record.Row, isEveryShardLost bool) error {
+func (r *Restorer) returnBatch(ctx context.Context, position batchPosition, rows []record.Row, loss layout.RunLoss) error {
 	for number := 1; len(rows) > 0; number++ {
 		id := position.derivePartID(number)
 		part, err := r.lookUpID(ctx, id)
 		if status.Is(err, status.NotFound) {
-			if rows, err = r.removeErasedRows(ctx, rows, isEveryShardLost); err != nil || len(rows) == 0 {
+			if rows, err = r.removeErasedRows(ctx, rows, loss); err != nil || len(rows) == 0 {
 				return err
 			}
 			// The leader derives the owners again.
@@ -224,7 +226,7 @@ func (r *Restorer) returnBatch(ctx context.Context, position batchPosition, rows
 }
 
 // removeErasedRows returns rows without those that an erasure has removed from a surviving shard, or is about to remove.
-func (r *Restorer) removeErasedRows(ctx context.Context, rows []record.Row, isEveryShardLost bool) ([]record.Row, error) {
+func (r *Restorer) removeErasedRows(ctx context.Context, rows []record.Row, loss layout.RunLoss) ([]record.Row, error) {
 	// This follows the scan, so it covers each erasure that has hidden one of rows.
 	view, err := r.ReadTombstones(ctx, slices.ContainsFunc(rows, func(row record.Row) bool { return row.CanLink() }))
 	if err != nil {
@@ -234,13 +236,15 @@ func (r *Restorer) removeErasedRows(ctx context.Context, rows []record.Row, isEv
 	if err := decoded.Filter(view, 0); err != nil {
 		return nil, err
 	}
+	hasLaterErasure := view.CountAfter(loss.LinkedThrough) > 0
 	return slices.DeleteFunc(decoded.Batch.Rows, func(row record.Row) bool {
-		if !row.CanLink() || isEveryShardLost {
+		mayLackLink := len(row.Owners) == 0 && hasLaterErasure && row.CanLink() && (loss.HasExpiredLinks || !loss.IsTotal && r.hasLostLinks(view, &row))
+		if !row.CanLink() || loss.IsTotal && !mayLackLink {
 			return false
 		}
 		// The later round may have found an owner that this copy lacks, by which an erasure has removed the row without a link tombstone.
 		checkRow := view.MayHaveRemoved
-		if len(row.Owners) == 0 && r.hasLostLinks(view, &row) {
+		if mayLackLink {
 			checkRow = view.MayBeLinked
 		}
 		mayBeRemoved, lookupError := checkRow(&row)
