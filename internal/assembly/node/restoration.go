@@ -4,15 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/torvik/tombline/internal/base/cluster"
-	"github.com/torvik/tombline/internal/base/logpos"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/roles/partition/recovery"
 	"github.com/torvik/tombline/internal/roles/query"
 	"github.com/torvik/tombline/internal/roles/shard"
-	"github.com/torvik/tombline/internal/stores/idempotency"
-	"github.com/torvik/tombline/internal/stores/store"
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
@@ -54,13 +49,4 @@ func (n *node) newRestorer() *recovery.Restorer {
 			return n.engine.ScanBatch(ctx, view, period, selection.Partition, selection.After, selection.Offset, visit)
 		},
 	}
-}
-
-// returnConflictingBatches implements storage.Config.ReturnConflictingBatches.
-func (n *node) returnConflictingBatches(ctx context.Context, partition cluster.PartitionID, segments *store.Store, through logpos.Offset,
-	findRecord func(logpos.Offset) (*idempotency.Record, error),
-) error {
-	log := &raftlog.Log{Node: &raftlog.Node{View: n.agent, Tombstones: n.tombstones, Clock: n.identity.Clock(), Retention: n.getRetention}}
-	log.Partition = partition
-	return n.newResender().ReturnConflictingBatches(ctx, log, segments, through, findRecord)
 }

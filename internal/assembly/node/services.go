@@ -162,8 +162,8 @@ func (n *node) startReplicas() (err error) {
 		n.storage, err = storage.Start(n.env, storage.Config{
 			Directory: n.getPath(datadir.Storage), Retention: n.getRetention, RebuildLimiter: rebuildLimiter, Layouts: n.layouts, ReleaseLinks: n.releaseLinks,
 			IsRegrouping: n.Config.RegroupInterval > 0, HasDiverged: hasDiverged, MayHaveDiverged: mayHaveDiverged,
-			ResendBatch: n.newResender().Resend, ReturnConflictingBatches: n.returnConflictingBatches,
-			View: n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
+			ResendBatch: n.newResender().Resend,
+			View:        n.agent, Transport: n.transport, Router: n.router, Stores: n.stores, Disk: n.disk, Clock: n.identity.Clock(), ReportSoon: n.agent.ReportSoon,
 		})
 		if err != nil {
 			return err

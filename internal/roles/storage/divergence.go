@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
@@ -132,22 +131,6 @@ func (r *replica) repairDivergence(ctx context.Context, commonOffset logpos.Offs
 	r.hasDiverged.Store(false)
 	r.logger.Info("the storage replica follows the leader again")
 	return nil
-}
-
-// hasConflicts reports whether two histories of the log had different batches at an offset in (after, through].
-func (r *replica) hasConflicts(after, through logpos.Offset) bool {
-	placement := r.host.View.Map().FindPartition(r.partition)
-	return placement != nil && slices.ContainsFunc(placement.ConflictingBatches, func(offsets cluster.OffsetRange) bool {
-		return max(after, offsets.After) < min(through, offsets.Through)
-	})
-}
-
-// returnConflictingBatches must precede the removal of the rows through offset. The shards may have those of the other history there.
-func (r *replica) returnConflictingBatches(ctx context.Context, through logpos.Offset) error {
-	if !r.hasConflicts(r.store.Status().Start, through) {
-		return nil
-	}
-	return r.host.ReturnConflictingBatches(ctx, r.partition, r.store, through, (&recordFinder{files: r.outcomes}).findRecord)
 }
 
 // recordFinder reads the idempotency records of files one page at a time.

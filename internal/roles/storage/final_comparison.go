@@ -30,17 +30,12 @@ func (h *Host) prepareRemoval(partition cluster.PartitionID, registration cluste
 // compareReleased returns nil once the leader has every batch of r, which is not running.
 func (r *replica) compareReleased(ctx context.Context, registration cluster.Replica, directory string) error {
 	_, response, err := r.pollLeader(ctx, partitionrpc.PollRequest{History: r.outcomes.history, OmitsOutcomes: true})
-	if err != nil || response.DivergedAfter == nil && !r.hasConflicts(0, r.outcomes.history.Through) {
+	if err != nil || response.DivergedAfter == nil {
 		return err
 	}
 	options := store.Options{Partition: uint32(r.partition), MinWatermark: registration.MinWatermark.Max(r.host.View.Completed()), IsDiskLow: r.host.Disk.IsLow, DefersMerges: true}
-	if r.store, err = r.host.Stores.Open(directory, options); err != nil && response.DivergedAfter == nil {
-		r.logger.Error("the released storage replica cannot be opened, and is not compared with the other history", "error", err)
-		return nil
-	} else if err != nil {
+	if r.store, err = r.host.Stores.Open(directory, options); err != nil {
 		return err
-	} else if response.DivergedAfter == nil {
-		return errors.Join(r.returnConflictingBatches(ctx, r.outcomes.history.Through), r.store.Close())
 	}
 	return errors.Join(r.repairDivergence(ctx, *response.DivergedAfter), r.store.Close())
 }

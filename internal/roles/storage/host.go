@@ -28,7 +28,6 @@ import (
 	"github.com/torvik/tombline/internal/replication/transport"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partitionrpc"
-	"github.com/torvik/tombline/internal/stores/idempotency"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -58,9 +57,6 @@ type Config struct {
 	HasDiverged, MayHaveDiverged func(partition cluster.PartitionID) bool
 	// ResendBatch appends batch to the log once, however often it is called.
 	ResendBatch func(ctx context.Context, batch *protocol.LostBatch) error
-	// ReturnConflictingBatches is recovery.Resender.ReturnConflictingBatches. It is called only for a partition with such batches.
-	ReturnConflictingBatches func(ctx context.Context, partition cluster.PartitionID, segments *store.Store, through logpos.Offset,
-		findRecord func(logpos.Offset) (*idempotency.Record, error)) error
 }
 
 // Host runs the storage replicas that the cluster map assigns to this node.

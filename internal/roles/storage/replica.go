@@ -219,7 +219,7 @@ func (r *replica) listPeers(crossesRecovery bool) []transfer.SourceReplica {
 // followFrontier drops the rows that the shards hold, until ctx ends.
 func (r *replica) followFrontier(ctx context.Context) {
 	layout.FollowAfterGrace(ctx, r.host.Layouts, func(settled *layout.Layout) {
-		for !r.isCompared() || r.returnConflictingBatches(ctx, settled.GetFrontier(r.partition)) != nil || r.store.DropThrough(settled.GetFrontier(r.partition)) != nil {
+		for !r.isCompared() || r.store.DropThrough(settled.GetFrontier(r.partition)) != nil {
 			if platform.Sleep(ctx, maxRetryDelay) != nil {
 				return
 			}

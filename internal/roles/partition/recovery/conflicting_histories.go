@@ -11,7 +11,6 @@ import (
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/raftlog"
 	"github.com/torvik/tombline/internal/stores/idempotency"
-	"github.com/torvik/tombline/internal/stores/store"
 )
 
 // Two histories have different batches at the offsets of cluster.Partition.ConflictingBatches, and only the content of the stored
@@ -50,8 +49,6 @@ func (r Resender) resendConflictingBatch(ctx context.Context, log *raftlog.Log, 
 			isCurrent, err = batch.Source != protocol.FromOverwrittenEntry, nil
 		}
 		if err != nil || !isCurrent {
-			return err
-		} else if isResent, err := r.hasPositionEntry(ctx, batch.Record); isResent || err != nil {
 			return err
 		}
 	}
@@ -116,25 +113,4 @@ func (d *DiscardedReplica) readRecords(after, through logpos.Offset) (page []ide
 		return nil, nil
 	}
 	return page, err
-}
-
-// ReturnConflictingBatches stores the rows that segments, those of a storage replica, have through offset and their conflicting offsets
-// lack. log has only a Node and a Partition. findRecord returns the idempotency record at an offset, or nil. Its offsets rise.
-func (r Resender) ReturnConflictingBatches(ctx context.Context, log *raftlog.Log, segments *store.Store, through logpos.Offset,
-	findRecord func(logpos.Offset) (*idempotency.Record, error),
-) error {
-	for _, offsets := range log.GetPlacement().ConflictingBatches {
-		offsets.Through = min(offsets.Through, through)
-		if err := forEachSpilledBatch(ctx, segments, offsets, func(offset logpos.Offset, rows []record.Row) error {
-			found, err := findRecord(offset)
-			// Without its record, nothing tells whether the batch has been resent.
-			if err != nil || found == nil || hasExpired(log, found) {
-				return err
-			}
-			return r.resendConflictingBatch(ctx, log, &protocol.LostBatch{Partition: log.Partition, Offset: offset, Record: found, Rows: rows}, found.ArrivalSeconds)
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
 }

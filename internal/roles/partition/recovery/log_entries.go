@@ -12,7 +12,6 @@ import (
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/protocol"
 	"github.com/torvik/tombline/internal/roles/partition/raftlog"
-	"github.com/torvik/tombline/internal/stores/idempotency"
 )
 
 // resendEntry resends the batch or the drops of logEntry, whose data is decoded. Storage resends a batch that a standby got without its rows.
@@ -52,25 +51,15 @@ func (r Resender) returnReplayedRows(ctx context.Context, log *raftlog.Log, batc
 	if response == nil || batch.Record == nil || !response.Replayed || response.PartialLossCount == 0 || response.Partition != batch.Partition || response.Offset != batch.Offset {
 		return nil
 	}
-	stored := *batch.Record
-	stored.Partition, stored.Offset = batch.Partition, batch.Offset
-	if isResent, err := r.hasPositionEntry(ctx, &stored); isResent || err != nil {
+	restorer := r.GetRestorer()
+	if restorer == nil {
+		return errNoRestorer
+	}
+	// A batch with a position entry has been resent, and its rows are at another offset.
+	if _, err := restorer.lookUpID(ctx, derivePositionID(batch.Record.ID, batch.Partition, batch.Offset)); !status.Is(err, status.NotFound) {
 		return err
 	}
 	return r.returnRows(ctx, log, log.GetPlacement(), batch.Offset, batch.Rows, arrivalSeconds)
-}
-
-// hasPositionEntry reports whether the batch of first has been resent with its rows, which are then at another offset than that of first.
-func (r Resender) hasPositionEntry(ctx context.Context, first *idempotency.Record) (bool, error) {
-	restorer := r.GetRestorer()
-	if restorer == nil {
-		return false, errNoRestorer
-	}
-	_, err := restorer.lookUpID(ctx, derivePositionID(first.ID, first.Partition, first.Offset))
-	if status.Is(err, status.NotFound) {
-		return false, nil
-	}
-	return err == nil, err
 }
 
 var errNoRestorer = errors.New("the node cannot read the stored rows yet")
