@@ -40,4 +40,13 @@ After an undetected rollback, two logs can hold different batches at the same of
 
 Until then, no resend without rows had worked in that test: the free space of its in-memory disks overflowed in the check of the spill, which refused them. That may also have spoiled the first attempt.
 
-**What is left.** The absent batches are probably those that only a storage replica of the other history has. It should compare its rows before it drops them, which is not built. The one duplicate has no log, and is unexplained. A retry that precedes the resent records, by the first seconds after the recovery, is stored twice too.
+**The third attempt lets storage compare too.** In one traced failure, no log had the absent batch, and the released storage replica of its history was destroyed without a comparison. So 9c2280dc made each storage replica resend its records at conflicting offsets and return the missing rows, before it drops them at the frontier or is destroyed. Every holder also skipped a batch with a position entry. It was reverted in 78442a87.
+
+| | Runs | A batch absent until its retry | A batch stored twice | A count that got 503 |
+|---|--:|--:|--:|--:|
+| Without it | 166 | 10 | 0 | 0 |
+| With it | 62 | 5 | 10 | 2 |
+
+The causes of the duplicates were not traced. That batches stayed absent as often suggests that their last copy is elsewhere, such as in a shard of the layout that the recovery of the controllers has discarded.
+
+**What is left.** Those absent batches. The one duplicate of the second attempt has no log, and is unexplained. A retry that precedes the resent records, by the first seconds after the recovery, is stored twice too.
