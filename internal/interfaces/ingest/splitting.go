@@ -68,16 +68,18 @@ func (r *requestSplitter) splitRange(ctx context.Context, id protocol.Digest, ke
 		r.refusal = cmp.Or(r.refusal, cause)
 		return nil
 	}
+	// Of the empty batches, only the first of a trace carries its evidence.
+	var newEvidence *protocol.Evidence
 	if r.evidence == nil && bounds.HasOneTraceHash() {
 		defer r.memory.shrinkTo(r.memory.neededBytes)
 		evidence, err := r.selectEvidence(ctx, bounds)
 		if err != nil {
 			return err
 		}
-		r.evidence = &evidence
+		r.evidence, newEvidence = &evidence, &evidence
 		defer func() { r.evidence = nil }()
 	}
-	if _, err := r.submitPart(ctx, id, nil, r.evidence); status.Is(err, status.TooLarge) {
+	if _, err := r.submitPart(ctx, id, nil, newEvidence); status.Is(err, status.TooLarge) {
 		// A gateway would discard the request on a 413.
 		return status.Errorf(status.Unavailable, "the rules have changed while the request was split: %v", err)
 	} else if err != nil {

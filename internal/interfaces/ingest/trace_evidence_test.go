@@ -80,8 +80,9 @@ func postDividedTrace(t *testing.T, maxRowCount int, erasedBody string, otherBod
 				t.Errorf("incomplete evidence has %q, expected no erased subject", erasedBody)
 			}
 			response, err := leader.appendBatch(ctx, request)
-			isSingleRecord := request.RecordCount == 1 && parsed.RejectedRowCount == 0
-			if err != nil || isSingleRecord || violation != nil {
+			// A record needs no evidence in its own batch, if the first batch has logged that.
+			isExempt := request.RecordCount <= 1 && parsed.RejectedRowCount == 0 && len(leader.digestsByID) > 1
+			if err != nil || isExempt || violation != nil {
 				return response, err
 			}
 			if verdict := decideLink(batch.Rows); verdict != expected {
