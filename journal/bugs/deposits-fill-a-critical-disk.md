@@ -23,6 +23,8 @@ Real processes, free MiB of the three nodes, one run each:
 
 In the last three, a file held the disks critical, so the link tombstones waited until it was removed. The erasures then completed with the expected records, and `inspect` did not find the audited rider on any node.
 
+With spills that had filled the disks to their reserve, and 20,000 riders with 0.9 million traces, 139 MiB stayed free against 104 before. The erasure completed 56 s after the return of storage against 63, one run each on a busy machine. With 1.7 million traces 72 MiB stayed free, and the spills were still being scrubbed when that run ended, 50 s after the return.
+
 **A wrong guess.** The 18 MiB that the first attempt lost after 15 s were blamed on builds. They were two preallocated logs. The rule for builds showed no gain in these runs, which have one short range each; it bounds a log with many unbuilt ranges.
 
 **Tests.** `TestLogTakesOnlyTheSpaceOfItsContent`, `TestLinkBacklogLimitFallsWithTheFreeSpace` and `TestBuildLeavesRemovalsToTheSweepWhileDerivedLinksAreLimited` fail without their change.
