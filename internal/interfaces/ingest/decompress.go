@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash"
+	"hash/adler32"
 	"io"
 	"strings"
 
@@ -107,10 +109,10 @@ func (d *decompressors) decompress(body *bodyBuffer, input []byte, encoding comp
 		compressed := bytes.NewReader(input)
 		switch decoder, err := zlib.NewReader(compressed); {
 		case err == nil:
-			source = zlibStreams{compressed, decoder}
+			source = zlibStreams{compressed, decoder, nil}
 		case errors.Is(err, zlib.ErrHeader): // Some senders mean a raw stream by "deflate".
 			compressed.Reset(input)
-			source = zlibStreams{compressed, flate.NewReader(compressed)}
+			source = zlibStreams{compressed, flate.NewReader(compressed), adler32.New()}
 		default:
 			return err
 		}
@@ -122,14 +124,30 @@ func (d *decompressors) decompress(body *bodyBuffer, input []byte, encoding comp
 type zlibStreams struct {
 	compressed *bytes.Reader
 	decoder    io.Reader
+	// checksum is set for raw streams. One that is zlib without the header still ends with it.
+	checksum hash.Hash32
 }
 
 func (z zlibStreams) Read(destination []byte) (int, error) {
 	count, err := z.decoder.Read(destination)
+	if z.checksum != nil {
+		if _, _ = z.checksum.Write(destination[:count]); errors.Is(err, io.EOF) {
+			z.skipChecksum()
+		}
+	}
 	if errors.Is(err, io.EOF) && z.compressed.Len() > 0 {
 		err = z.decoder.(zlib.Resetter).Reset(z.compressed, nil)
 	}
 	return count, err
+}
+
+// skipChecksum consumes the checksum of the raw stream that has ended, if that follows it.
+func (z zlibStreams) skipChecksum() {
+	var trailer [adler32.Size]byte
+	if count, _ := z.compressed.Read(trailer[:]); !bytes.Equal(trailer[:count], z.checksum.Sum(nil)) {
+		_, _ = z.compressed.Seek(int64(-count), io.SeekCurrent) // The offset is one that z.compressed has had.
+	}
+	z.checksum.Reset()
 }
 
 // decompressGzip starts again with a larger buffer each time the output does not fit.

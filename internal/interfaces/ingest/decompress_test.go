@@ -83,6 +83,7 @@ var encoders = map[string]func([]byte) []byte{
 	"zlib flushed":       newFlushingEncoder(zlib.NewWriter),
 	"zlib halves":        concatenate(newEncoder(zlib.NewWriter)),
 	"deflate raw halves": concatenate(newEncoder(newRawDeflateWriter)),
+	"deflate checksum":   concatenate(encodeHeaderlessZlib),
 	"zstd flushed":       newFlushingEncoder(newZstdWriter),
 	"zstd long":          encodeLongZstd,
 	"snappy flushed":     newFlushingEncoder(snappy.NewBufferedWriter),
@@ -178,6 +179,12 @@ func FuzzReadBody(f *testing.F) {
 			t.Errorf("%d bytes are still reserved, expected 0", usedBytes)
 		}
 	})
+}
+
+// encodeHeaderlessZlib returns a raw stream that ends with the checksum of zlib.
+func encodeHeaderlessZlib(data []byte) []byte {
+	const headerBytes = 2
+	return newEncoder(zlib.NewWriter)(data)[headerBytes:]
 }
 
 func newRawDeflateWriter(output io.Writer) *flate.Writer {
