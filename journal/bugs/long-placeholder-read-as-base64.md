@@ -8,7 +8,7 @@
 
 **Fix.** `decodeIDText` has that condition for every source, and `isPlaceholderID` accepts a phrase of any length. A text of letters that is no phrase stays rejected, because it can be a generated ID that links logs.
 
-**What it does not reach.** Such logs that are already stored have 16 bytes like those of any ID, and share their trace until they expire. Later logs no longer join it.
+**What it does not reach.** Such logs that are already stored have 16 bytes like those of any ID, and share their trace until they expire. Later logs no longer join it. On a store of 0.4.0, after the scan of the upgrade, an erasure removed 5 of 5 unrelated ones. A log whose sender has those 16 bytes as its ID is stored alike and needs the opposite result. A guess from their base64 was not built: it would test every binary ID, and take some real ones out of their trace. `TestStoredPlaceholderInBase64IsNoTrace` is expected to fail.
 
 **Test.** `TestLongPlaceholderInTheFieldIsNoTrace` failed before the fix. `FuzzParse` and `FuzzConvertJSON` ran after it.
 

@@ -8,7 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/torvik/tombline/internal/records/otlp"
 	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
 // A log record outside its trace would survive the erasure of that trace.
@@ -63,6 +65,17 @@ func TestLongPlaceholderInTheFieldIsNoTrace(t *testing.T) {
 		rows, _ := parseRows(t, record.Logs, encodeRequest(nil, nil, slices.Concat(encodeFixed(1, 5), encodeString(9, text))))
 		expectResolvedTraceID(t, "protobuf "+text, rows, absentTraceID)
 	}
+}
+
+// Release 0.4.0 has stored the 16 bytes that the placeholder is in base64.
+func TestStoredPlaceholderInBase64IsNoTrace(t *testing.T) {
+	stored, err := base64.RawURLEncoding.DecodeString("no-active-span-context")
+	require.NoError(t, err)
+	var violation error
+	if traceID := otlp.ResolveTraceID(&record.Row{Signal: record.Logs, TraceID: [16]byte(stored)}); traceID != [16]byte{} {
+		violation = fmt.Errorf("the log is in the trace %x, expected none", traceID)
+	}
+	require.ExpectFailure(t, "the logs that 0.4.0 has stored with a placeholder of 22 characters share a trace", violation)
 }
 
 func TestBase64WithFewCapitalsIsATrace(t *testing.T) {
