@@ -38,6 +38,9 @@ const (
 // displacedSuffix renames a record attribute whose label has another source.
 const displacedSuffix = "_extracted"
 
+// attributesPath precedes the label of a record attribute in a FallbackPath.
+const attributesPath = "attributes."
+
 // digitPrefix precedes the label of an attribute whose key starts with a digit.
 const digitPrefix = "key_"
 
@@ -103,7 +106,7 @@ func getAttributeKey(label string) expression.Key {
 // record attribute displaced if that label has another source.
 func getDisplacedKey(key expression.Key, displaced string) expression.Key {
 	extended, resourceKey := key, compat.GetLabelKey(displaced)
-	extended.FallbackPath, resourceKey.Scope = "attributes."+displaced, expression.ScopeResource
+	extended.FallbackPath, resourceKey.Scope = attributesPath+displaced, expression.ScopeResource
 	// An empty resource attribute displaces too. Only it leaves the label empty beside the record attribute.
 	labelKey := resourceKey
 	labelKey.Scope = expression.ScopeLogLabel
@@ -211,10 +214,10 @@ func getStreamLabels(resource []byte) labelSet {
 // convertAttributes of its resource, and the result has none of those names.
 func getRecordLabels(row *record.Row, level string, resourceLabels labelSet) labelSet {
 	labels, scope := convertAttributes(row.Attributes), wire.FindPayload(row.Scope, 1)
-	// A label with another source moves aside, so that no attribute is hidden.
+	// An attribute whose label has another source gets displacedSuffix, unless that label is taken too.
 	setLabel := func(name, value string) {
-		if displaced := labels[name]; displaced != "" && displaced != value {
-			labels[name+displacedSuffix] = displaced
+		if displaced := labels[name]; displaced != "" && resourceLabels[name+displacedSuffix] == "" {
+			labels[name+displacedSuffix] = cmp.Or(labels[name+displacedSuffix], displaced)
 		}
 		labels[name] = value
 	}

@@ -122,6 +122,12 @@ func (d *downgrade) rewriteFilter(filter expression.Filter) expression.Filter {
 }
 
 func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
+	if strings.HasPrefix(key.FallbackPath, attributesPath) {
+		// 0.4.0 reads an array if several attributes have the displaced label, as both releases do in this scope.
+		values := key
+		values.Scope = expression.ScopeAttributes
+		d.addProbe("a label with "+displacedSuffix, newTextFilter(values, expression.Regex, `^\[.*,`))
+	}
 	if d.needsMetadata = d.needsMetadata || key == getMetadataKey(); key.Computation == nil {
 		return key
 	}

@@ -213,6 +213,50 @@ func TestFilterFindsEachDisplayedAttribute(t *testing.T) {
 	}
 }
 
+func TestDisplacedLabelHasItsDisplayedValue(t *testing.T) {
+	view := openEmptyView(t)
+	encodeAttributes := func(pairs string) (list []byte) {
+		for pair := range strings.FieldsSeq(pairs) {
+			key, value, _ := strings.Cut(pair, "=")
+			list = wire.AppendBytes(list, 1, wire.AppendBytes(wire.AppendBytes(nil, 1, key), 2, wire.AppendBytes(nil, 1, value)))
+		}
+		return list
+	}
+	for _, test := range []struct {
+		resource, attributes, label, expected string
+		// isProbed is set if release 0.4.0 reads another value.
+		isProbed bool
+	}{
+		{"host.name=a", "host.name=b", "host_name_extracted", "b", false},
+		{"host.name=a", "host.name=a", "host_name_extracted", "a", false},
+		{"service.name=a", "service.name=a", "service_name_extracted", "a", false},
+		{"", "detected_level=unknown", "detected_level_extracted", "unknown", false},
+		{"host.name=a", "host.name=b host_name=c", "host_name_extracted", "b", true},
+		{"zone=a", "zone=b zone=c", "zone_extracted", "b", true},
+		{"", "zone= zone=c", "zone_extracted", "", true},
+		{"zone=a", "zone=b zone_extracted=c", "zone_extracted", "c", false},
+		{"zone=a zone_extracted=c", "zone=b", "zone_extracted", "c", false},
+	} {
+		row := record.Row{Signal: record.Logs, Time: 1, Resource: wire.AppendBytes(nil, 1, encodeAttributes(test.resource)), Attributes: encodeAttributes(test.attributes)}
+		labels := getStreamLabels(row.Resource)
+		maps.Copy(labels, getRecordLabels(&row, "unknown", convertAttributes(encodeAttributes(test.resource))))
+		parsed, err := parseQuery(fmt.Sprintf("{} | %s=%q", test.label, test.expected))
+		require.NoError(t, err)
+		selection := newSelection(view, parsed.logs.conditions, 0, math.MaxInt64)
+		if count := len(selectRows(t, []record.Row{row}, selection)); labels[test.label] != test.expected || count != 1 {
+			t.Errorf("%+v: the labels are %v and the filter finds %d lines, expected 1", test, labels, count)
+		}
+		d := new(downgrade)
+		d.rewriteRequest(&selection, nil)
+		if isProbed := slices.ContainsFunc(d.probes, func(p probe) bool {
+			selection.Filters = p.filters
+			return len(selectRows(t, []record.Row{row}, selection)) > 0
+		}); isProbed != test.isProbed {
+			t.Errorf("%+v: isProbed is %t", test, isProbed)
+		}
+	}
+}
+
 func TestIndexIntoManyUnclosedArraysIsAnError(t *testing.T) {
 	line := `{"a":1,` + strings.Repeat(`[{]]`, 1<<18)
 	results, _ := evaluateCase(t, openEmptyView(t), pipelineCase{source: `{} | json x="a[1]" | line_format "{{.__error__}}"`, lines: line})

@@ -171,6 +171,13 @@ func (a *Accessor) findFallback(row *record.Row, resource []byte, scratch *[]byt
 		}
 	}
 	if collector.valueCount == 0 && a.path != nil {
+		if a.key.Scope == ScopeLogLabel && a.path.member == memberAttributes {
+			// A label has the value of its first attribute, where a path has an array of all.
+			first := Accessor{key: Key{Name: a.path.subpath, IsLabel: a.key.IsLabel}}
+			if value, found := first.findInList(row.Attributes); found {
+				return value, true
+			}
+		}
 		collector.searchFlatRecord(row, a.path, scratch)
 	}
 	if collector.valueCount == 0 && a.searchesNested {
