@@ -166,7 +166,9 @@ func (d *downgrade) rewriteKey(key expression.Key) expression.Key {
 	case expression.FunctionLogfmt:
 		d.addProbe("logfmt", matchLine(`\\|\x{fffd}`), matchLine(`(?s)\\'|="(?:[^"\\]|\\.)*[\x00-\x1f]|`+invalidCharacter))
 		if _, label, _ := strings.Cut(c.Member, ":"); label != "" {
-			d.addProbe("logfmt with a renamed field", matchLine(`(?:^|[\x00-\x20"])`+strings.ReplaceAll(label, "_", `[^[:alnum:]\x00-\x20=]*`)+`(?:[\x00-\x20=]|$)`))
+			// The label form of a key has none of the Unicode white space around it.
+			const separators = `\x00-\x20\x{85}\pZ`
+			d.addProbe("logfmt with a renamed field", matchLine(`(?:^|[`+separators+`"])`+strings.ReplaceAll(label, "_", `[^[:alnum:]\x00-\x20=]*`)+`(?:[`+separators+`=]|$)`))
 		}
 	case expression.FunctionPattern, expression.FunctionRegexp:
 		d.addProbe("U+FFFD", matchLine(`\x{fffd}`))

@@ -183,6 +183,8 @@ func TestUndocumentedResultsOfLoki(t *testing.T) {
 		{`{} |= ip("10.0.0.0/8")`, `12:00:01.5 peer:10.0.0.1:80`, `12:00:01.5 peer:10.0.0.1:80 {}`, false},
 		{`{} | decolorize != "y"`, "\x1b[38:5:12mx;\x1b]my title\ax;\x1b[1 qx", ":5:12mx {}; qx {}", true},
 		{`{} | logfmt v="a" | v!="0"`, `v=1;v=1 a=2;a=2 v=1;a=2 v`, `v=1 {v=1};v=1 a=2 {v=2};a=2 v=1 {v=1};a=2 v {}`, true},
+		{`{} | logfmt v="a" | v="1"`, "\u00a0v=1", "\u00a0v=1 {v=1}", true},
+		{`{} | logfmt v="a" | v="1"`, "v\u0085=1", "v\u0085=1 {v=1}", true},
 		{`{} | logfmt v="a" | v="2"`, `av=1 a=2`, `av=1 a=2 {v=2}`, false},
 		{`{} | logfmt v="a", w="v" | v="2"`, `a=2 v=1`, `a=2 v=1 {v=2 w=1}`, false},
 		{`{} | logfmt detected_level="a" | detected_level_extracted="1"`, `detected_level=1 a=2;a=2 detected_level=1`, `detected_level=1 a=2 {detected_level_extracted=1}`, true},
