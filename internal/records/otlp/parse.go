@@ -156,7 +156,7 @@ func (p *parser) appendHeader(message *wire.Message, data []byte, omitted uint32
 	} else if cause, ok := errors.AsType[rejection](err); ok {
 		p.discardAppended(extended)
 		if p.inherited.cause, err = cause, nil; p.keepsRejected {
-			p.buffer = appendReadable(p.buffer, message, data, 0, omitted)
+			p.buffer = appendReadable(p.buffer, message, data, 0, omitted, allMembers)
 		}
 	}
 	return err

@@ -1,6 +1,8 @@
 package otlp
 
 import (
+	"slices"
+
 	"github.com/torvik/tombline/internal/records/record"
 	"github.com/torvik/tombline/internal/records/wire"
 )
@@ -20,18 +22,22 @@ func (p *parser) rejectReadableRecord(layout *layout, data []byte, cause rejecti
 		return p.rejectRecord(cause)
 	}
 	row, start := record.Row{Signal: p.inherited.signal, Resource: p.inherited.resource, Scope: p.inherited.scope}, len(p.buffer)
-	appendFields := func(omitted uint32) []byte {
+	appendFields := func(omitted uint32, members memberSelection) []byte {
 		fieldStart := len(p.buffer)
-		p.buffer = appendReadable(p.buffer, layout.message, data, 0, omitted)
+		p.buffer = appendReadable(p.buffer, layout.message, data, 0, omitted, members)
 		return record.SliceFrom(p.buffer, fieldStart)
 	}
 	attributesNumber, bodyNumber := layout.numbers[roleAttributes], layout.numbers[roleBody]
-	row.Attributes = appendFields(^uint32(1 << attributesNumber))
-	for offset := 0; offset < len(row.Attributes); {
-		_, _, _, size := wire.ReadField(row.Attributes[offset:])
-		row.Attributes[offset], offset = attributeTag, offset+size
+	setAttributesAndBody := func(members memberSelection) {
+		p.buffer = p.buffer[:start]
+		row.Attributes = appendFields(^uint32(1<<attributesNumber), members)
+		for offset := 0; offset < len(row.Attributes); {
+			_, _, _, size := wire.ReadField(row.Attributes[offset:])
+			row.Attributes[offset], offset = attributeTag, offset+size
+		}
+		row.Body = wire.FindPayload(appendFields(^uint32(1<<bodyNumber), members), bodyNumber)
 	}
-	row.Body = wire.FindPayload(appendFields(^uint32(1<<bodyNumber)), bodyNumber)
+	setAttributesAndBody(oneMember) // An array is no trace ID.
 	copy(row.TraceID[:], decodeIDBytes(wire.KindTraceID, wire.FindPayload(data, layout.numbers[roleTraceID])))
 	copy(row.SpanID[:], decodeIDBytes(wire.KindSpanID, wire.FindPayload(data, layout.numbers[roleSpanID])))
 	row.TraceID = ResolveTraceID(&row)
@@ -49,14 +55,25 @@ func (p *parser) rejectReadableRecord(layout *layout, data []byte, cause rejecti
 	if p.inheritedBytes += len(row.Resource) + len(row.Scope); p.inheritedBytes > MaxInheritedBytes {
 		return errTooRepetitive
 	}
-	row.Rest = appendFields(1<<attributesNumber | 1<<bodyNumber)
+	setAttributesAndBody(allMembers)
+	row.Rest = appendFields(1<<attributesNumber|1<<bodyNumber, allMembers)
 	p.rejectedRows = append(p.rejectedRows, row)
 	return p.rejectRecord(cause)
 }
 
+// memberSelection is what appendReadable keeps of an AnyValue that had several members in JSON.
+type memberSelection int
+
+const (
+	// allMembers keeps them as an array.
+	allMembers memberSelection = iota
+	// oneMember keeps the last string, or else the last member.
+	oneMember
+)
+
 // appendReadable is appendCanonical for a message with any defect. It omits IDs, lists of numbers and what it cannot decode or what is
 // nested too deeply. It keeps any number of attributes, and makes a string of a JSON value that had the wrong type.
-func appendReadable(dst []byte, message *wire.Message, data []byte, depth int, omitted uint32) []byte {
+func appendReadable(dst []byte, message *wire.Message, data []byte, depth int, omitted uint32, members memberSelection) []byte {
 	if isContainer(message) {
 		if depth++; depth > MaxNestingDepth {
 			return dst
@@ -64,9 +81,17 @@ func appendReadable(dst []byte, message *wire.Message, data []byte, depth int, o
 	}
 	var found occurrences
 	_ = scanOccurrences(&found, message, data, omitted) // The fields before a malformed one are readable.
+	if message == wire.AnyValue && found.defect != "" {
+		return appendMembers(dst, data, depth, members)
+	}
 	textField := findTextField(message)
 	// A field that is not repeated takes one value.
 	acceptsText := textField != nil && omitted&(1<<textField.Number) == 0 && (textField.Label == wire.Repeated || found.lastEnd[0]+found.lastEnd[textField.Number] == 0)
+	if acceptsText && textField.Label != wire.Repeated && hasAttributes(textField.Message) {
+		// The absent resource or scope of a group takes all its texts.
+		texts := appendReadable(nil, textField.Message, selectTexts(data), depth, 0, members)
+		dst, acceptsText = wire.AppendBytes(dst, textField.Number, texts), false
+	}
 	for offset := 0; offset < len(data); {
 		tag, scalar, payload, size := wire.ReadField(data[offset:])
 		if offset += size; size == 0 {
@@ -81,7 +106,7 @@ func appendReadable(dst []byte, message *wire.Message, data []byte, depth int, o
 		case descriptor.Message != nil:
 			var field wire.OpenField
 			dst, field = wire.BeginField(dst, descriptor.Number, len(payload))
-			dst = wire.EndField(appendReadable(dst, descriptor.Message, payload, depth, 0), field)
+			dst = wire.EndField(appendReadable(dst, descriptor.Message, payload, depth, 0, members), field)
 		case tag.Type() == wire.Bytes:
 			dst = wire.AppendBytes(dst, descriptor.Number, payload)
 		default:
@@ -91,17 +116,73 @@ func appendReadable(dst []byte, message *wire.Message, data []byte, depth int, o
 	return dst
 }
 
-// findTextField returns the field of message that takes a JSON value of the wrong type: its string, its attributes or its value. It may be nil.
-func findTextField(message *wire.Message) (found *wire.Descriptor) {
+// selectTexts returns the fields of data that hold a JSON value of the wrong type.
+func selectTexts(data []byte) (texts []byte) {
+	for field := range wire.Fields(data) {
+		if field.Tag == wire.MakeTag(defectTextNumber, wire.Bytes) {
+			texts = wire.AppendBytes(texts, defectTextNumber, field.Payload)
+		}
+	}
+	return texts
+}
+
+// appendMembers is appendReadable for data, an AnyValue with a defect. It omits the members that are zero.
+func appendMembers(dst, data []byte, depth int, members memberSelection) []byte {
+	forEachMember := func(visit func(member []byte, isString bool)) {
+		for offset := 0; offset < len(data); {
+			tag, scalar, payload, size := wire.ReadField(data[offset:])
+			if offset += size; size == 0 {
+				return
+			}
+			isText := tag == wire.MakeTag(defectTextNumber, wire.Bytes)
+			if (isText || wire.AnyValue.FindDescriptor(tag.Number()) != nil) && (scalar != 0 || len(payload) > 0) {
+				visit(data[offset-size:offset], isText || tag == stringValueField.Tag)
+			}
+		}
+	}
+	var selected []byte
+	memberCount, hasString := 0, false
+	forEachMember(func(member []byte, isString bool) {
+		if memberCount++; isString || !hasString {
+			selected, hasString = member, isString
+		}
+	})
+	if memberCount <= 1 || members == oneMember || depth >= MaxNestingDepth {
+		return appendReadable(dst, wire.AnyValue, selected, depth, 0, members)
+	}
+	dst, array := wire.BeginField(dst, int(record.ArrayValue), len(data))
+	forEachMember(func(member []byte, _ bool) {
+		var element wire.OpenField
+		dst, element = wire.BeginField(dst, wire.ArrayValue.Fields[0].Number, len(member))
+		dst = wire.EndField(appendReadable(dst, wire.AnyValue, member, depth+1, 0, members), element)
+	})
+	return wire.EndField(dst, array)
+}
+
+// findTextField returns the field of message that takes a JSON value of the wrong type. That is the first that
+// it has of these: its attributes, its value, its resource or scope, a string. It may be nil.
+func findTextField(message *wire.Message) *wire.Descriptor {
 	if message == wire.AnyValue {
 		return stringValueField
 	}
-	for index := range message.Fields {
-		if field := &message.Fields[index]; field.Message == wire.KeyValue || field.Message == wire.AnyValue && found == nil {
-			found = field
+	for _, matches := range [...]func(wire.Descriptor) bool{
+		isAttributesField,
+		func(field wire.Descriptor) bool { return field.Message == wire.AnyValue },
+		func(field wire.Descriptor) bool { return field.Label != wire.Repeated && hasAttributes(field.Message) },
+		func(field wire.Descriptor) bool { return field.Kind == wire.KindString },
+	} {
+		if index := slices.IndexFunc(message.Fields, matches); index >= 0 {
+			return &message.Fields[index]
 		}
 	}
-	return found
+	return nil
+}
+
+func isAttributesField(field wire.Descriptor) bool { return field.Message == wire.KeyValue }
+
+// hasAttributes reports whether message, which may be nil, has a list of KeyValue.
+func hasAttributes(message *wire.Message) bool {
+	return message != nil && slices.ContainsFunc(message.Fields, isAttributesField)
 }
 
 // appendText appends field, a result of findTextField, with text as its only string.

@@ -2,6 +2,7 @@ package batches
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"fmt"
 	"slices"
@@ -78,7 +79,7 @@ func TestRejectedRecordLinksItsTrace(t *testing.T) {
 	current, erased, outdated := openTombstones(t), openTombstones(t), openTombstonesBeforeUpgrade(t)
 	require.NoError(t, erased.Apply(tombstone.Delta{Through: 1, Tombstones: []tombstone.Tombstone{{Sequence: 1, Digest: digestRider(t, erased)}}}))
 	deepValue := strings.Repeat(`{"arrayValue":{"values":[`, 70) + strings.Repeat("]}}", 70)
-	for index, root := range []struct{ resource, fields string }{
+	for index, root := range []struct{ resource, scope, fields string }{
 		{fields: `"parentSpanId":"0","attributes":[` + riderKeyJSON + `]`},
 		{fields: `"startTimeUnixNano":"soon","attributes":[7,` + riderKeyJSON + `]`},
 		{fields: `"links":[{"traceId":"17"}],"name":"GET /users/` + riderID + `"`},
@@ -88,11 +89,24 @@ func TestRejectedRecordLinksItsTrace(t *testing.T) {
 		{fields: `"attributes":[{"key":"user.id","value":"` + riderID + `"}]`},
 		{fields: `"attributes":{"user.id":"` + riderID + `"}`},
 		{fields: `"spanId":"x","events":[{"attributes":[` + riderKeyJSON + `]}]`},
-		{fields: `"spanId":"x"`, resource: `"attributes":[` + riderKeyJSON + `]`},
-		{fields: `"name":"root"`, resource: `"droppedAttributesCount":-1,"attributes":[` + riderKeyJSON + `]`},
+		{fields: `"spanId":"x"`, resource: `{"attributes":[` + riderKeyJSON + `]}`},
+		{fields: `"name":"root"`, resource: `{"droppedAttributesCount":-1,"attributes":[` + riderKeyJSON + `]}`},
+		{fields: `"attributes":[{"key":"user.id","value":{"stringValue":"` + riderID + `","boolValue":true}}]`},
+		{fields: `"attributes":[{"key":"user.id","value":{"intValue":0,"boolValue":true,"stringValue":"` + riderID + `"}}]`},
+		{fields: `"attributes":[{"key":"user.id","value":{"stringValue":"","intValue":"` + riderID + `"}}]`},
+		{fields: `"attributes":[{"key":"a","value":{"kvlistValue":{"values":[` + riderKeyJSON + `]},"stringValue":"b"}}]`},
+		{fields: `"traceId":"","attributes":[{"key":"trace_id","value":{"stringValue":"` + traceIDText + `","intValue":1}},` + riderKeyJSON + `]`},
+		{fields: `"traceId":"","attributes":[{"key":"trace_id","value":{"intValue":1,"stringValue":"` + traceIDText + `"}},` + riderKeyJSON + `]`},
+		{fields: `"status":{"message":{"user_id":"` + riderID + `"}}`},
+		{fields: `"name":"root"`, resource: `[` + riderKeyJSON + `]`},
+		{fields: `"name":"root"`, resource: `"user.id=` + riderID + `"`},
+		{fields: `"name":"root"`, resource: `[` + riderKeyJSON + `],"schemaUrl":1`},
+		{fields: `"name":"root"`, resource: `null,"schemaUrl":1,"resource":[` + riderKeyJSON + `]`},
+		{fields: `"name":"root"`, scope: `[` + riderKeyJSON + `]`},
 	} {
-		const format = `{"resource":{%s},"scopeSpans":[{"spans":[{"traceId":"` + traceIDText + `",%s}]}]}`
-		body, err := otlp.ConvertJSON(record.Traces, fmt.Appendf(nil, `{"resourceSpans":[`+format+","+format+"]}", root.resource, root.fields, "", `"name":"child"`))
+		const format = `{"resource":%s,"scopeSpans":[{"scope":%s,"spans":[{"traceId":"` + traceIDText + `",%s}]}]}`
+		body, err := otlp.ConvertJSON(record.Traces, fmt.Appendf(nil, `{"resourceSpans":[`+format+","+format+"]}",
+			cmp.Or(root.resource, "{}"), cmp.Or(root.scope, "{}"), root.fields, "{}", "{}", `"name":"child"`))
 		require.NoError(t, err)
 		local := protocol.AppendRequest{Signal: record.Traces, Body: body, SendsRejectedRows: true}
 		for _, request := range []*protocol.AppendRequest{&local, forwardRequest(t, local)} {
@@ -114,6 +128,23 @@ func TestRejectedRecordLinksItsTrace(t *testing.T) {
 		require.NoError(t, record.DecodeBatch(&sent, forwardRequest(t, local).Rows.Payload))
 		if len(sent.Rows) != 1 {
 			t.Errorf("root %d: the message for an earlier release has %d rows, expected 1", index, len(sent.Rows))
+		}
+	}
+}
+
+func TestRejectedRecordLinksNoOtherTrace(t *testing.T) {
+	const attributes = `"attributes":[` + riderKeyJSON + `]`
+	for _, group := range []string{
+		`"scopeSpans":[{"spans":[{"spanId":"x","attributes":[{"key":"trace_id","value":{"arrayValue":{"values":[{"stringValue":"` + traceIDText + `"}]}}},` + riderKeyJSON + `]}]}]`,
+		`"resource":[],"schemaUrl":1,"scopeSpans":[{"spans":{` + attributes + `}},{"spans":[{"traceId":"` + traceIDText + `"}]}]`,
+		`"scopeSpans":[{"scope":[` + riderKeyJSON + `],"spans":[{}]},{"spans":[{"traceId":"` + traceIDText + `"}]}]`,
+		`"resource":[` + riderKeyJSON + `],"scopeSpans":[{"spans":[{}]}]`,
+	} {
+		body, err := otlp.ConvertJSON(record.Traces, []byte(`{"resourceSpans":[{`+group+`},{"scopeSpans":[{"spans":[{"traceId":"`+traceIDText+`"}]}]}]}`))
+		require.NoError(t, err)
+		leader, follower := replicateRequest(t, openTombstones(t), &protocol.AppendRequest{Signal: record.Traces, Body: body, SendsRejectedRows: true})
+		if leader.Parsed.RejectedCount == 0 || len(follower.linkRows) != 0 {
+			t.Errorf("%s: %d rejections and the link rows %v, expected a rejection and no link row", group, leader.Parsed.RejectedCount, follower.linkRows)
 		}
 	}
 }
@@ -140,7 +171,8 @@ func TestFollowerGetsTheResolvedTraceID(t *testing.T) {
 
 func FuzzRejectedRecord(f *testing.F) {
 	for _, fields := range []string{`"spanId":"0","traceId":"` + traceIDText + `","attributes":[7,` + riderKeyJSON + `,{"key":"a","value":{"kvlistValue":{"values":{"user_id":1}}}}]`,
-		`"flags":[],"body":{"stringValue":"{\"trace_id\":\"` + traceIDText + `\"}"},"attributes":{"user.id":7}`} {
+		`"flags":[],"body":{"stringValue":"{\"trace_id\":\"` + traceIDText + `\"}"},"attributes":{"user.id":7}`,
+		`"traceId":"` + traceIDText + `","body":{"stringValue":"a","intValue":"b","arrayValue":{"values":[{"intValue":1,"boolValue":true}]}}}],"scope":[` + riderKeyJSON + `],"logRecords":[{`} {
 		body := []byte(`{"resourceLogs":[{"resource":{"attributes":[` + riderKeyJSON + `]},"scopeLogs":[{"logRecords":[{},{` + fields + `}]}]}]}`)
 		converted, err := otlp.ConvertJSON(record.Logs, body)
 		require.NoError(f, err)
