@@ -231,6 +231,8 @@ type lostShardCase struct {
 	isSpilled, isHolderReplaced bool
 	// isLogLost also destroys the other collectors. The follower stops before it hears of the commit.
 	isLogLost bool
+	// isOutcomeLost destroys the nodes of both storage replicas instead, with whichever shards only they hold.
+	isOutcomeLost bool
 }
 
 // run destroys the disks of a row shard after a round has taken a batch, which the log of a stopped
@@ -280,6 +282,12 @@ func (c lostShardCase) run(i simulator.Injector) {
 			return !slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return id.String() == simulator.FindNodeID(description, m.Name) })
 		})
 	}
+	if c.isOutcomeLost {
+		lost = nil
+		for _, replica := range description.Partitions[0].Storage {
+			lost = append(lost, i.FindMachine(replica.Node))
+		}
+	}
 	if c.isLogLost {
 		lost = append(lost, removeMachine(i.ListMachinesWithRole(cluster.RoleCollector), follower)...)
 	}
@@ -290,7 +298,7 @@ func (c lostShardCase) run(i simulator.Injector) {
 	i.Sleep(40 * time.Second)
 	i.AttestDisks(description, lost, removedDisks)
 	i.RecoverPartitions(len(lost))
-	if hasLostBatches := len(i.WaitUntilRepaired().Partitions[0].LostBatches) > 0; hasLostBatches == isPartial {
+	if hasLostBatches := len(i.WaitUntilRepaired().Partitions[0].LostBatches) > 0; hasLostBatches == isPartial && !c.isOutcomeLost {
 		i.Failf("the loss is total: %t, expected %t", hasLostBatches, !isPartial)
 	}
 	i.Sleep(10 * time.Second)
@@ -537,6 +545,7 @@ func init() {
 		"lost-shard-beside-a-stopped-spill":    {isPartial: true, isSpilled: true},
 		"lost-shard-beside-a-replaced-log":     {isPartial: true, isHolderReplaced: true},
 		"lost-shard-beside-a-replaced-spill":   {isPartial: true, isSpilled: true, isHolderReplaced: true},
+		"lost-shard-and-outcome-of-a-seed":     {isPartial: true, isLogLost: true, isOutcomeLost: true},
 		"lost-shard-beside-the-tail-of-a-seed": {isPartial: true, isLogLost: true},
 	} {
 		scenarios[name] = simulator.Scenario{

@@ -181,6 +181,11 @@ func (r Resender) resendEntryCopy(ctx context.Context, log *raftlog.Log, recover
 	if !isAbsent && !decoded.IsDeduplicated || decoded.Kind == logentry.KindBatch && hasExpired(log, &decoded.Record) {
 		return nil
 	}
+	if !isAbsent {
+		if isHandled, err := r.resendRegroupedEntry(ctx, log, recovered.partition, entry, &decoded); isHandled || err != nil {
+			return err
+		}
+	}
 	// The position of the first response is among those that the recovery has declared lost.
 	decoded.Record.Partition, decoded.Record.Offset = 0, 0
 	source := protocol.FromOverwrittenEntry
