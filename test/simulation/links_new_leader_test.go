@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
@@ -11,6 +15,8 @@ import (
 	"github.com/torvik/tombline/internal/base/datadir"
 	"github.com/torvik/tombline/internal/base/platform"
 	"github.com/torvik/tombline/internal/records/link"
+	"github.com/torvik/tombline/internal/records/record"
+	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/stores/segment"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
 )
@@ -46,8 +52,16 @@ func (t inheritedTraces) requireChildren() {
 	t.shared.requireChildCount(1, 0)
 }
 
+// sendLargeBatchWithoutTraces sends a batch that expands to more than logentry.LargeBatchBytes.
+func sendLargeBatchWithoutTraces(i simulator.Injector) {
+	const bodyBytes = 64 << 10
+	row := record.Row{Signal: record.Logs, Time: 1, Body: protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), bytes.Repeat([]byte{' '}, bodyBytes))}
+	deliverLogs(i, slices.Repeat([]record.Row{row}, logentry.LargeBatchBytes/bodyBytes+1))
+}
+
 // searchBeforeInheritedBuilds requires the search to end on a new leader that cannot build a segment.
-func searchBeforeInheritedBuilds(i simulator.Injector) {
+// With hasLargeBatch it cannot decode its log either, as without CPU time: only a build decodes such a batch.
+func searchBeforeInheritedBuilds(i simulator.Injector, hasLargeBatch bool) {
 	const removalStep = "erasure.remove_provisional"
 	waitForReceipt(i, simulator.RuleChange{Injector: i}.FileErasure(linkedSubject))
 	traces := storeInheritedTraces(i, 0)
@@ -57,10 +71,15 @@ func searchBeforeInheritedBuilds(i simulator.Injector) {
 	}
 	startStorage, endStall := holdRoleDown(i, cluster.RoleStorage), i.StallEverywhere(datadir.Log)
 	traces.sendValuesAndRoots()
+	if hasLargeBatch {
+		sendLargeBatchWithoutTraces(i)
+	}
 	i.Sleep(2 * inheritedCutInterval)
 	removalCount, startLeader := i.CountSteps(removalStep), leader.HoldDown(simulator.StopPowerLoss)
 	startStorage()
-	if i.Sleep(30 * time.Second); i.CountSteps(removalStep) == removalCount {
+	if i.Sleep(30 * time.Second); i.CountSteps(removalStep) == removalCount && hasLargeBatch {
+		reportViolation(i, "the search has waited 30 s for the new leader to decode a batch without traces")
+	} else if i.CountSteps(removalStep) == removalCount {
 		i.Failf("the step %s has not run while the builds are stalled", removalStep)
 	}
 	endStall()
@@ -97,9 +116,11 @@ func changeLeadersDuringSearches(i simulator.Injector) {
 }
 
 func init() {
+	knownIssues["late-links-before-inherited-decoding"] = "searches for late links wait until a new leader has decoded the end of its log"
 	for name, finish := range map[string]func(simulator.Injector){
-		"late-links-before-inherited-builds": searchBeforeInheritedBuilds,
-		"late-links-across-leader-changes":   changeLeadersDuringSearches,
+		"late-links-before-inherited-builds":   func(i simulator.Injector) { searchBeforeInheritedBuilds(i, false) },
+		"late-links-before-inherited-decoding": func(i simulator.Injector) { searchBeforeInheritedBuilds(i, true) },
+		"late-links-across-leader-changes":     changeLeadersDuringSearches,
 	} {
 		scenarios[name] = simulator.Scenario{
 			Configure: func(c *config.Config) {
