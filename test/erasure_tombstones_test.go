@@ -67,6 +67,10 @@ func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 		batches[index] = client.Batch{ID: fmt.Sprint("first-", index), Signal: client.Signal(batch.Signal.String()), Body: batch.Body}
 	}
 
+	// The controller leader would settle its markers without a call.
+	if harness.Retry(t, entry.Client.GetCluster).ControllerLeader == entry.Name {
+		entry = cluster.Nodes[1]
+	}
 	// A batch with new traces of erased riders costs one search for all of them.
 	const maxSearchCallCount = 8
 	checkCallCounts(t, cluster.Nodes, maxSearchCallCount, func() (attemptCount int64) {
@@ -133,6 +137,9 @@ func checkCallCounts(t *testing.T, nodes []*harness.Node, maxAttemptCallCount in
 		if method == "partition.append" {
 			// Forwarding takes one call, or one for each log replica when the leader has changed.
 			maxCount = 3 * attemptCount
+		} else if method == "erasure.settle_markers" {
+			// So does the one commit for all late links of a batch.
+			maxCount = min(maxCount, 3*attemptCount)
 		} else if slices.Contains(periodicMethods, method) {
 			maxCount += int64(maxPeriodicCallRate * (duration + time.Second).Seconds())
 		} else if slices.Contains(scanMethods, method) {

@@ -109,7 +109,7 @@ func (c *checker) checkAbsence(absence *Operation) {
 
 // checkListedDownloads checks that a receipt lists each export of which a part with a record of its subject
 // was downloaded. It may be unchecked if the link is newer than the record, and the export no longer has that record.
-// It may also be for a linked record, if the export was created before the scan of the upgrade had ended.
+// It may also be for a linked record, in a receipt from after the start of the upgrade, if the export precedes the end of its scan.
 func (c *checker) checkListedDownloads() {
 	liveAt := map[string]Instant{}
 	for _, status := range c.operations[KindExportStatus] {
@@ -125,6 +125,8 @@ func (c *checker) checkListedDownloads() {
 		subjectIndex   int
 		export         string
 		mayBeUnchecked bool
+		// needsUpgrade is set if only the upgrade excuses an unchecked download.
+		needsUpgrade bool
 	}
 	recordsByDownload := map[subjectDownload]RecordID{}
 	for _, download := range c.operations[KindDownload] {
@@ -140,16 +142,21 @@ func (c *checker) checkListedDownloads() {
 					})
 				}
 				if isListed || r.isLinked && r.dropsFrom != never {
-					recordsByDownload[subjectDownload{r.subjectIndex, download.Export, !isListed || r.isLinked && precedesScanEnd[download.Export]}] = id
+					needsUpgrade := isListed && r.isLinked && precedesScanEnd[download.Export]
+					recordsByDownload[subjectDownload{r.subjectIndex, download.Export, !isListed || needsUpgrade, needsUpgrade}] = id
 				}
 			}
 		}
 	}
 	for _, receipt := range c.operations[KindReceipt] {
 		for _, creation := range c.operations[KindExportCreate] {
-			id, found := recordsByDownload[subjectDownload{receipt.Subject, creation.Export, false}]
-			if !found && !slices.Contains(receipt.UncheckedExports, creation.Export) {
-				id, found = recordsByDownload[subjectDownload{receipt.Subject, creation.Export, true}]
+			id, found := recordsByDownload[subjectDownload{receipt.Subject, creation.Export, false, false}]
+			isUnchecked := slices.Contains(receipt.UncheckedExports, creation.Export)
+			if !found && !isUnchecked {
+				id, found = recordsByDownload[subjectDownload{receipt.Subject, creation.Export, true, false}]
+			}
+			if !found && (!isUnchecked || receipt.End < c.history.NotUpgradedAt) {
+				id, found = recordsByDownload[subjectDownload{receipt.Subject, creation.Export, true, true}]
 			}
 			if found && receipt.isSuccess() && !slices.Contains(receipt.DownloadedExports, creation.Export) {
 				c.addViolation(RuleReceipt, receipt, "the receipt of subject %d lacks export %s, of which record %v was downloaded", receipt.Subject, creation.Export, id)

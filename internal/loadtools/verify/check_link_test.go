@@ -266,18 +266,20 @@ func TestExportsAndReceiptsCoverLinkedRecords(t *testing.T) {
 
 func TestDownloadDuringTheUpgradeScanMayBeUnchecked(t *testing.T) {
 	for _, test := range []struct {
-		scanEndSecond    int
-		downloaded       RecordID
-		uncheckedExports []string
-		expected         map[Rule]int
+		notUpgradedSecond, scanEndSecond int
+		downloaded                       RecordID
+		uncheckedExports                 []string
+		expected                         map[Rule]int
 	}{
-		{35, newRecordID(0, 0), []string{"e"}, nil},
-		{35, newRecordID(0, 0), nil, map[Rule]int{RuleReceipt: 1}},
-		{35, newRecordID(1, 0), []string{"e"}, map[Rule]int{RuleReceipt: 1}},
-		{25, newRecordID(0, 0), []string{"e"}, map[Rule]int{RuleReceipt: 1}},
+		{0, 35, newRecordID(0, 0), []string{"e"}, nil},
+		{0, 35, newRecordID(0, 0), nil, map[Rule]int{RuleReceipt: 1}},
+		{0, 35, newRecordID(1, 0), []string{"e"}, map[Rule]int{RuleReceipt: 1}},
+		{0, 25, newRecordID(0, 0), []string{"e"}, map[Rule]int{RuleReceipt: 1}},
+		{120, 150, newRecordID(0, 0), []string{"e"}, nil},
+		{140, 150, newRecordID(0, 0), []string{"e"}, map[Rule]int{RuleReceipt: 1}},
 	} {
 		h := newLinkHistory(erasedRider)
-		h.SpansUpgrade = true
+		h.SpansUpgrade, h.NotUpgradedAt = true, Instant(test.notUpgradedSecond)*time.Second
 		h.sendBatch(20, 0, childRecord)
 		h.sendBatch(10, 0, rootRecord)
 		h.addOperation(test.scanEndSecond, Operation{Kind: KindUpgrade, Status: 200})

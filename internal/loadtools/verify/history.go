@@ -50,6 +50,8 @@ type History struct {
 	// RaisedLinkHorizon and SpansUpgrade are those of Config.
 	RaisedLinkHorizon time.Duration `json:"raised_link_horizon,omitempty"`
 	SpansUpgrade      bool          `json:"spans_upgrade,omitempty"`
+	// NotUpgradedAt is the start of the last read of the rules that preceded that upgrade, or 0.
+	NotUpgradedAt Instant `json:"not_upgraded_at,omitempty"`
 	// LinksLostBefore is the end of the last recovery that has reported lost links. The
 	// batches that were sent before it need not link. A Recorder leaves it 0.
 	LinksLostBefore Instant `json:"links_lost_before,omitempty"`

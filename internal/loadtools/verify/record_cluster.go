@@ -21,6 +21,11 @@ func (r *Recorder) observeUpgrade(ctx context.Context) bool {
 	}
 	operation := Operation{Kind: KindUpgrade}
 	r.call(ctx, &operation, newGetRequest("/api/v1/rules"), &rules)
+	if operation.isSuccess() && rules.Upgrade.MatcherVersion < rejectedLinkMatcherVersion {
+		r.mutex.Lock()
+		r.notUpgradedAt = operation.Start
+		r.mutex.Unlock()
+	}
 	isScanned := rules.Upgrade.MatcherVersion >= rejectedLinkMatcherVersion && rules.BackfilledVersion >= rules.Upgrade.Version
 	if operation.isUnknown() || operation.isSuccess() && !isScanned {
 		return false

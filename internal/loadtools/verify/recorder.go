@@ -110,6 +110,8 @@ type Recorder struct {
 	receiptKey  ed25519.PublicKey
 	// addedAliases holds the aliases whose rule change has succeeded.
 	addedAliases map[string]bool
+	// notUpgradedAt is that of History.
+	notUpgradedAt Instant
 }
 
 // NewRecorder returns a Recorder with an empty history. It sends nothing.
@@ -231,7 +233,7 @@ func (r *Recorder) History() *History {
 		Version: HistoryVersion, Name: r.config.Name, Epoch: r.epoch,
 		SubjectsPerAlias: r.config.SubjectsPerAlias, HasLateAliases: r.config.HasLateAliases, MergedKeyCount: r.countMergedKeys(), LinkHorizon: r.config.LinkHorizon,
 		RaisedLinkHorizon: r.config.RaisedLinkHorizon, SpansUpgrade: r.config.SpansUpgrade, Retention: r.config.Retention, ExpiryDelay: r.config.ExpiryDelay,
-		Batches: slices.Clone(r.batches), Operations: slices.Clone(r.operations),
+		NotUpgradedAt: r.notUpgradedAt, Batches: slices.Clone(r.batches), Operations: slices.Clone(r.operations),
 	}
 }
 

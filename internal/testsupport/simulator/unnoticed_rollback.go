@@ -83,8 +83,10 @@ func (u UnnoticedRollback) exemptBatches(history *verify.History) {
 		}
 	}
 	for batchIndex, attempts := range attemptsByBatch {
-		isAffected, mayBeOverwritten := false, false
+		isAffected, mayBeOverwritten, hasCommittedAnswer := false, false, false
 		for _, attempt := range attempts {
+			// A retry that the stop has interrupted excuses no earlier answer.
+			hasCommittedAnswer = hasCommittedAnswer || attempt.End <= stoppedAt+maxAnswerDelay && u.isCommitted(attempt.Position)
 			if attempt.End < copiedAt || attempt.Start > stoppedAt || attempt.Position != "" && attempt.End > stoppedAt+maxAnswerDelay {
 				continue
 			}
@@ -101,7 +103,7 @@ func (u UnnoticedRollback) exemptBatches(history *verify.History) {
 			}
 			if isAffected && attempt.Position != "" {
 				// An overwritten batch must be stored once, but is answered like a new one.
-				if mayBeOverwritten {
+				if mayBeOverwritten && !hasCommittedAnswer {
 					attempt.Position, attempt.Digest = "0:overwritten", ""
 				}
 				attempt.Position += fmt.Sprint(" of batch ", batchIndex)
