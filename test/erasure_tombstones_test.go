@@ -34,6 +34,12 @@ var scanMethods = []string{"partition.wait_for_erasure", "discovery.read_links"}
 
 const scanInterval, maxScanCallCount = 10 * time.Second, 3
 
+// handoverMethods are called when a leadership returns to its preferred node, about 5 s after a restart.
+var handoverMethods = []string{"partition.check_replica", "partition.reserve"}
+
+// maxHandoverCallCount covers each of them for all partitions. It is a tenth of the batches that may make no call.
+const maxHandoverCallCount = 12
+
 func TestTombstoneCheckMakesNoRPC(t *testing.T) {
 	const tombstoneCount, batchCount, sequentialBatchCount = 30_000, 100, 25
 	// A round calls methods that a batch can call too, such as partition.flush. Without rounds, those need no allowance.
@@ -142,6 +148,8 @@ func checkCallCounts(t *testing.T, nodes []*harness.Node, maxAttemptCallCount in
 			maxCount = min(maxCount, 3*attemptCount)
 		} else if slices.Contains(periodicMethods, method) {
 			maxCount += int64(maxPeriodicCallRate * (duration + time.Second).Seconds())
+		} else if slices.Contains(handoverMethods, method) {
+			maxCount += maxHandoverCallCount
 		} else if slices.Contains(scanMethods, method) {
 			maxCount += maxScanCallCount * int64(2+duration/scanInterval)
 		}

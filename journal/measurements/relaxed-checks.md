@@ -22,6 +22,8 @@
 
 Six known issues got their first test. That of the partition without a quorum did not show its bug in 1 of 24 runs, [because of the placement](#review-of-07aee53c). That of millions of traces holds one step instead of sending them; without the hold, the later erasure completes.
 
+All but the burst and the hung volume [have a test of their mechanism now](review-of-changed-checks.md#tests-of-the-stalls).
+
 | Known issue without a test | Why |
 |---|---|
 | A burst on hundreds of idle collectors; a controller failover at the limit of storage | They need hundreds of machines. |

@@ -79,3 +79,40 @@ At 52f0016, these excused more than the manual:
 | Link expiry | `expiring-link-rows` deletes ready exports and fails unless link rows expire. The earlier scenario stays, for exports that keep their links. |
 
 With these rules the slow simulation, 120 new seeds from 1000000, and 16 seeds of the new scenario passed at the first run. They found no bug.
+
+## The review at 72e8b9dd
+
+By an independent tester (a model) that wrote none of these checks. A *mutation* is a build that was broken on purpose.
+
+| Check | Verdict | Evidence |
+|---|---|---|
+| A changed answer in the last 100 ms of a restore | **Wider than the manual, and narrowed.** A retry that the stop interrupted has no position, so it counted as uncommitted. It excused a new position for its batch, even if an earlier answer was committed. | `TestRollbackExcusesANewPositionOnlyForAnUncommittedAnswer` failed in two of its three cases. With the narrower rule, 51 scenarios of the rollback tests passed twice. |
+| 8 calls of each method for a late link | **Wider, and narrowed.** The promise is one commit for a batch, so `erasure.settle_markers` now has the 3 calls of a forwarding. In 2 of 3 runs the test also sent through the controller leader, which makes no such call. The searches keep their 8, and took 46 calls for 25 batches. | A mutation with five calls made 115. The earlier limit was 200, and is now 75. |
+| Traces after a lost link shard; 404s after a loss of the controllers | As strict, by reading, as [the earlier review](review-of-the-checks-for-kept-batches.md) found. | |
+| `lost-commit-and-runs`: 08d8a4fc, 4c9d3318 | As strict. Both change only which round gets the fault. It must leave a copy of all 12 records, which the promise requires too, and the removal fails if it finds no run. A commit with one copy would be passed over here, but fails the check of each commit. | A salvage that drops rows, and one that fails for a missing run: each failed 2 of 2 seeds. |
+| `damaged-link-pages-of-spills` without rule changes or the skip: 616eff10 | Stricter: every run reaches the damage. Fixed rules are the case that it was written for. No scenario has that damage after a rule change, where the filing gets its documented 503. | A spill that drops its derived links failed 12 of 12 runs of the fixed seed, and 3 of the seeds 0 to 3. One that only does not replicate them passes, because its own file survives here. Unchanged, 12 of 12 seeds passed. |
+| `slow-flushes-of-overlapping-rounds`: f9e5d17a | Stricter. It requires the event, not its effect, which a unit test has. | Rounds without the limit failed 3 of 3 seeds. Rounds that count the event and keep the rows pass it, and fail `TestRoundLeavesTheRowsThatNoFlushFollows`. |
+| `batches-beside-a-partition-without-quorum`: 737cab5c | Stricter: the bug must show in each run. | Without the power loss of the running collectors, 4 of 4 runs had no violation. |
+| An unchecked download during the upgrade scan: 72e8b9dd | **Wider than the manual, and narrowed.** It also excused a receipt from before the finalization, and every receipt of a run without one. The history now has the last read of the rules before the upgrade, and an earlier receipt gets no exemption. | Two more cases in `TestDownloadDuringTheUpgradeScanMayBeUnchecked`. No receipt failed in 40 seeds with an upgrade, from 6000625. |
+
+One of those seeds, 6000812, failed another rule. It did so again in 1 of 16 repeats: after the recovery of lost storage, the retry of a lost batch had 9 rejected records, and the check expected at most 8. Its trace had the mention of an erased rider and the identity of another. That the retry left out an unnamed record of that trace is inferred from the counts. The check is unchanged.
+
+`TestTombstoneCheckMakesNoRPC` failed in 1 of 20 runs, in the part that allows no call. Two leaderships had returned to their preferred nodes 5 s after the restart, which made 4 calls of `partition.check_replica` and one of `partition.reserve`. Each may now be called 12 times among 120 batches. This review wrote that allowance, so it has no independent one.
+
+**The script for an erasure without the ledger** is outdated, not the product. It waits for a count before it files, and a cluster without its ledger [refuses reads](../bugs/reads-without-the-ledger.md) on purpose. A copy that waits only for leaders and nodes held in 2 of 2 runs and without its trigger, and still found the bug at 7554404.
+
+## Tests of the stalls
+
+Each is an expected failure that shows the mechanism of a known issue by counts or virtual time, not its size. Each gave the same result in 20 runs.
+
+| Known issue | What the test shows | It finds no violation |
+|---|---|---|
+| A new leader without CPU time | A search waits 30 s for an inherited batch that has no trace. A batch of 16 MiB, which only the stalled build decodes, stands for the slow decoding. The 503 of the reads is not checked. | Without that batch |
+| Senders that dial each collector | In the model of the machines, with the real planner, 5.5% of the batches meet a late receiving node, against a bound of 3%. A fix outside the controller would have to be added to the model. | With a balancer |
+| Counts in a burst of erasures | A count reads 268 pages after 200 erasures. | Without erasures |
+| Lookups during the scan of an upgrade | A lookup of an absent subject plans 43 of 43 pages. Only [a filter written at ingest](../decisions/stalls-of-reads-and-filings.md) could pass it. | After the scan |
+| A controller failover at the limit of storage | The new leader builds a finished round again. | Not tried: it takes the fix |
+| A small `disk_reserve` | The logs of one database take 16 MiB for one key, with 8 MiB free. | With memtables of 512 KiB |
+| A burst on hundreds of idle collectors | **No test.** Its [inferred causes](../decisions/connections-before-the-load.md) are the tunnels of those machines and the first use of their memory, neither of which is in the process. It did not show on 118 machines. | |
+
+Every test that the known issues name exists and is an expected failure, and every expected failure has a row.
