@@ -95,7 +95,7 @@ By an independent tester (a model) that wrote none of these checks. A *mutation*
 | `batches-beside-a-partition-without-quorum`: 737cab5c | Stricter: the bug must show in each run. | Without the power loss of the running collectors, 4 of 4 runs had no violation. |
 | An unchecked download during the upgrade scan: 72e8b9dd | **Wider than the manual, and narrowed.** It also excused a receipt from before the finalization, and every receipt of a run without one. The history now has the last read of the rules before the upgrade, and an earlier receipt gets no exemption. | Two more cases in `TestDownloadDuringTheUpgradeScanMayBeUnchecked`. No receipt failed in 40 seeds with an upgrade, from 6000625. |
 
-One of those seeds, 6000812, failed another rule. It did so again in 1 of 16 repeats: after the recovery of lost storage, the retry of a lost batch had 9 rejected records, and the check expected at most 8. Its trace had the mention of an erased rider and the identity of another. That the retry left out an unnamed record of that trace is inferred from the counts. The check is unchanged.
+One of those seeds, 6000812, failed another rule. It did so again in 1 of 21 repeats: after the recovery of lost storage, the retry of a lost batch had 9 rejected records, and the check expected at most 8. Its trace had the mention of an erased rider and the identity of another. That the retry left out an unnamed record of that trace is inferred from the counts. The check is unchanged.
 
 `TestTombstoneCheckMakesNoRPC` failed in 1 of 20 runs, in the part that allows no call. Two leaderships had returned to their preferred nodes 5 s after the restart, which made 4 calls of `partition.check_replica` and one of `partition.reserve`. Each may now be called 12 times among 120 batches. This review wrote that allowance, so it has no independent one.
 
