@@ -19,7 +19,7 @@ func (n *node) registerRegroupDriver(role *controllerRole) {
 		Interval:    func() time.Duration { return n.getSettings().RegroupInterval },
 		Delay:       func() time.Duration { return n.getSettings().RegroupDelay },
 		Window:      func() time.Duration { return n.getSettings().GetWindow() },
-		LinkHorizon: n.getLinkHorizon, MinLargeNodeCount: n.MinLargeNodeCount,
+		LinkHorizon: n.getLinkRowHorizon, MinLargeNodeCount: n.MinLargeNodeCount,
 		FlushPartition: func(ctx context.Context, id cluster.PartitionID, maxCutDelay time.Duration) (logpos.Offset, error) {
 			return partitionrpc.Flush(ctx, router, n.transport, &partitionrpc.FlushRequest{Partition: id, MaxCutDelay: maxCutDelay})
 		},

@@ -27,6 +27,11 @@ func (n *node) getRetention() time.Duration {
 
 func (n *node) getLinkHorizon() time.Duration { return n.getSettings().GetLinkHorizon() }
 
+func (n *node) getLinkRowHorizon() time.Duration {
+	uptime := n.identity.Clock().GetUptime()
+	return n.getSettings().GetLinkRowHorizon(uptime)
+}
+
 func (n *node) getMaxExpiryDelay() time.Duration {
 	return link.ComputeMaxExpiryDelay(n.getRetention())
 }

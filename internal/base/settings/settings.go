@@ -79,6 +79,8 @@ type Committed struct {
 	ExpiredThrough time.Duration `json:"expired_through,omitempty"`
 	// HorizonRaise is zero unless a command has raised LinkHorizon.
 	HorizonRaise HorizonRaise `json:"horizon_raise,omitzero" gate:"a longer link_horizon"`
+	// UptimeJumps is zero unless a controller leader has had an outdated uptime.
+	UptimeJumps UptimeJumps `json:"uptime_jumps,omitzero" gate:"a jump of the uptime"`
 }
 
 // HorizonRaiseGate covers Committed.HorizonRaise.
@@ -115,10 +117,12 @@ func (c Committed) RaiseHorizon(horizon, uptime time.Duration, now time.Time) Ho
 
 // GetRetention returns the age at which a record expires at uptime. After a raise it grows with uptime
 // until it reaches Retention, so no record that some replica has deleted counts as retained again.
+// A caller must read the uptime before c, which may extend the result by a jump of that uptime.
 func (c Committed) GetRetention(uptime time.Duration) time.Duration {
 	retention := Unlimited
 	if c.IsFinal {
 		retention = min(c.Retention, Unlimited)
+		retention = min(retention+c.UptimeJumps.LastAfterIngest.getExtension(uptime, retention), Unlimited)
 	}
 	if c.ExpiredThrough > 0 && uptime > c.ExpiredThrough {
 		return min(retention, uptime-c.ExpiredThrough)

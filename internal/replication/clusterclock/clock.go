@@ -7,6 +7,8 @@
 //     Heartbeats carry it in both directions, and every node stores it.
 //   - Expiry uses the last confirmed uptime and an arrival its extrapolation, so an
 //     outage or a network partition can only make a record look younger.
+//   - A leader with an outdated uptime commits the jump to a later one first, which
+//     extends the lifetimes that it would shorten. See settings.UptimeJumps.
 package clusterclock
 
 import (

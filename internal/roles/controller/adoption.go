@@ -27,6 +27,8 @@ type adoption struct {
 	PartitionCount int    `json:"partition_count"`
 	// UnknownEpochs holds the epochs that lost controllers may have issued after that map.
 	UnknownEpochs []epochRange `json:"unknown_epochs"`
+	// HasIngested is set once a partition has had a leader under the uptime of the recovered or rolled-back controllers.
+	HasIngested bool `json:"has_ingested,omitzero" gate:"a jump of the uptime"`
 }
 
 // epochRange is the epochs in [First, End).
@@ -178,9 +180,11 @@ func (d *mapBuilder) mergeMap(offered *cluster.Map) {
 	d.adoptNodes(offered)
 	d.Header.ClusterVersion = max(d.Header.ClusterVersion, offered.ClusterVersion)
 	d.Header.MatcherVersion = max(d.Header.MatcherVersion, offered.InitialMatcherVersion)
-	if known := d.Header.Settings; offered.Settings.IsFinal && (!known.IsFinal || offered.Settings.Version > known.Version) {
+	known := d.Header.Settings
+	if offered.Settings.IsFinal && (!known.IsFinal || offered.Settings.Version > known.Version) {
 		d.Header.Settings = offered.Settings
 	}
+	d.Header.Settings.UptimeJumps = known.UptimeJumps.Adopt(offered.Settings.UptimeJumps)
 	if offered.IngestRules.Version > d.Header.IngestRules.Version {
 		d.Header.IngestRules = offered.IngestRules
 	}

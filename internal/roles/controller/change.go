@@ -84,7 +84,8 @@ func (d *mapBuilder) assignVersions() bool {
 	if d.Header.Settings != d.base.Settings {
 		d.Header.MapVersion = mapVersion
 		// Adopted settings keep their version, so that newer ones can replace them.
-		if d.Header.Settings.Version == d.base.Settings.Version {
+		next := d.Header.Settings
+		if next.UptimeJumps = d.base.Settings.UptimeJumps; next != d.base.Settings && next.Version == d.base.Settings.Version {
 			d.Header.Settings.Version = mapVersion
 		}
 	}

@@ -32,11 +32,18 @@ func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, 
 	if request.Boot != record.Boot {
 		return nil, status.Errorf(status.Conflict, "heartbeat of boot %d of node %s, expected boot %d", request.Boot, from, record.Boot)
 	}
+	uptime, err := l.advanceUptime(ctx, request.Uptime)
+	if err != nil {
+		return nil, err
+	}
+	if l.state.Load().Settings.UptimeJumps != current.Settings.UptimeJumps {
+		return l.receiveHeartbeat(ctx, from, request) // The response needs the map with that jump.
+	}
 	if l.liveness.recordHeartbeat(current.clusterMap, from, request) {
 		l.requestPlan()
 	}
 	l.changed.Notify()
-	response := &HeartbeatResponse{Uptime: l.config.Clock.AdvanceUptime(request.Uptime), LayoutVersion: current.layout.Version, RecoveredMapVersion: current.RecoveredMapVersion}
+	response := &HeartbeatResponse{Uptime: uptime, LayoutVersion: current.layout.Version, RecoveredMapVersion: current.RecoveredMapVersion}
 	response.ShedsConnections = l.liveness.mustShedConnections(from)
 	if l.linkLimits.recordReport(from, request.Report, len(current.clusterMap.Nodes)); cluster.LinkLimitGate.IsOpen(current.ClusterVersion) {
 		response.NodeAtLinkLimit, response.IsLinkBacklogFull = l.linkLimits.atLimit.findNode(), l.linkLimits.withFullBacklog.findNode() != 0
@@ -51,7 +58,7 @@ func (l *leadership) receiveHeartbeat(ctx context.Context, from cluster.NodeID, 
 	}
 	if l.mapBandwidth.isExhausted() {
 		response.IsDeferred, response.Hints.Version = true, request.HintVersion
-		if request.MapVersion < current.Settings.Version {
+		if request.MapVersion < max(current.Settings.Version, current.Settings.UptimeJumps.MapVersion) {
 			response.Uptime = 0
 		}
 		return response, nil

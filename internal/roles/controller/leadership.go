@@ -132,6 +132,7 @@ func (l *leadership) runPlanner(ctx context.Context, term uint64) {
 		err := l.update(ctx, func(d *mapBuilder) error {
 			d.followFiles(l.group.Raft().Status().Voters)
 			l.advanceUptimeOrigin(d)
+			l.recordIngest(d)
 			input := l.buildInput(d.base)
 			l.reconcileControlGroup(d, input, term)
 			l.logDelays(input.Map, previousNodes, input.Nodes)

@@ -230,6 +230,13 @@ func (l *liveness) recordHeartbeat(clusterMap *cluster.Map, id cluster.NodeID, r
 	return hasElection
 }
 
+// hasSeenPartitionLeader reports whether any heartbeat has named its sender as the leader of a partition.
+func (l *liveness) hasSeenPartitionLeader() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.leaders) > 0
+}
+
 // listLastTerms returns placement.Input.LastTerms, which only a recovery needs.
 func (l *liveness) listLastTerms(clusterMap *cluster.Map) map[cluster.PartitionID]uint64 {
 	l.mutex.Lock()

@@ -42,7 +42,7 @@ func (s *Service) skipLostNumbers(last uint64) uint64 {
 func (s *Service) prepareRecovery(d *mapBuilder, seenMapVersion uint64, caller string) {
 	unused := s.skipLostNumbers(max(d.Header.MapVersion, seenMapVersion, uint64(d.Header.NextEpoch)))
 	adoption := &d.Header.Adoption
-	adoption.MustSkipLayoutNumbers = true
+	adoption.MustSkipLayoutNumbers, adoption.HasIngested = true, false
 	if !adoption.IsOpen {
 		adoption.IsOpen, adoption.MapVersion, adoption.PartitionCount = true, d.Header.MapVersion, len(d.base.clusterMap.Partitions)
 	}
@@ -99,6 +99,7 @@ func (l *leadership) recoverFromRollback(ctx context.Context, isBehind func() bo
 		l.env.Logger.Error("the controllers run on older disks than a node, so they adopt what the nodes hold",
 			"node_map_version", seenMapVersion, "map_version", d.Header.MapVersion, "node_ledger_sequence", seenSequence)
 		l.prepareRecovery(d, seenMapVersion, "rollback")
+		l.recordIngest(d)
 		d.Header.MayBeRolledBack = false
 		return nil
 	})

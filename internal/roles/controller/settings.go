@@ -124,7 +124,7 @@ func (s *Service) buildLayoutConfig(current *state, uptime time.Duration) catalo
 	committed := current.clusterMap.GetSettings()
 	config := catalog.Config{
 		CopyCount: current.getCopyCount(), RoundInterval: committed.RegroupInterval, Window: committed.GetWindow(),
-		LinkHorizon: committed.GetLinkHorizon(), Retention: committed.GetRetention(uptime), MinRunRowCount: s.config.MinRunRowCount,
+		LinkHorizon: committed.GetLinkRowHorizon(uptime), Retention: committed.GetRetention(uptime), MinRunRowCount: s.config.MinRunRowCount,
 	}
 	if !committed.IsFinal {
 		config.LinkHorizon = settings.Unlimited

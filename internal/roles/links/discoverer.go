@@ -262,7 +262,7 @@ func (d *discoverer) appendSubjectLinks(ctx context.Context, request discovery.R
 
 // appendQueuedLinks replaces the uptimes and the rounds of queued link tombstones, which may be those of another cluster.
 func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) error {
-	// The rollback check also gives the nodes the time to correct the uptime of this controller.
+	// The uptime may be outdated. findDueExpiry allows for its correction.
 	if err := cmp.Or(d.Sequencer.EnsureUpgraded(ctx), d.Sequencer.PrepareSequences(ctx)); err != nil {
 		return err
 	}
@@ -277,7 +277,7 @@ func (d *discoverer) appendQueuedLinks(ctx context.Context, queueID uint64) erro
 			return err
 		}
 	}
-	settledThrough := link.ComputeSettledThrough(d.config.Clock.GetUptime(), d.config.Horizon.Get())
+	settledThrough := link.ComputeSettledThrough(d.config.Clock.GetUptime(), d.getCommittedHorizon())
 	for index := range queued.Links {
 		current := &queued.Links[index]
 		current.SettledThrough, current.CommittedRound, current.FirstRound, current.LastRound = settledThrough, 0, 0, 0
@@ -316,6 +316,7 @@ func (d *discoverer) expireLinksIfDue(ctx context.Context, state ledger.State) (
 // findDueExpiry returns nil unless the oldest link entries are due to expire.
 func (d *discoverer) findDueExpiry(state ledger.State) (*linkExpiry, error) {
 	uptime, horizon := d.config.Clock.GetUptime(), d.config.Horizon.Get()
+	uptime = d.Controller.Map().GetSettings().GetLinkExpiryUptime(uptime)
 	oldest, err := ledger.FindLinkBatch(d.Group, 0)
 	if oldest == nil || !oldest.CanExpire(state, uptime-horizon/expiryCountPerHorizon, horizon) {
 		return nil, err

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/logpos"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/base/watermark"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
@@ -14,12 +16,22 @@ import (
 	"github.com/torvik/tombline/internal/stores/tombstone"
 )
 
+// getCommittedHorizon returns the link horizon without the lower bound that it has during an adoption.
+// Nothing expires meanwhile, and ledger.LinkBatch.CanExpire adds any increase that the adoption brings.
+func (s *Searcher) getCommittedHorizon() time.Duration {
+	clusterMap := s.Controller.Map()
+	if !settings.UptimeJumpGate.IsOpen(clusterMap.ClusterVersion) {
+		return s.config.Horizon.Get() // That bound is then the only margin for an outdated uptime.
+	}
+	return clusterMap.Settings.GetLinkHorizon()
+}
+
 // proposeLinks completes request with links, which have one SettledThrough, and commits it.
 func (s *Searcher) proposeLinks(ctx context.Context, links []tombstone.Link, request *ledger.AppendLinksRequest) (err error) {
 	if err := s.Sequencer.PrepareSequences(ctx); err != nil {
 		return err
 	}
-	request.Batch.Horizon = s.config.Horizon.Get()
+	request.Batch.Horizon = s.getCommittedHorizon()
 	request.Batch.ExpiresAt = max(links[0].SettledThrough, s.config.Clock.GetUptime()) + request.Batch.Horizon
 	if request.Links, request.EntryCount, err = ledger.EncodeLinks(links); err != nil {
 		return err

@@ -214,7 +214,13 @@ func (w *Writer) updateKeyTimes(request *DiscoveredRequest) error {
 			}
 		}
 	}
+	committed, err := controller.ReadSettings(w.Tx)
+	if err != nil {
+		return err
+	}
 	for key, uptime := range w.Rules.KeyUptimes {
+		// A jump of the uptime takes no time.
+		uptime += committed.GetLinkRowHorizon(request.Uptime) - committed.GetLinkHorizon()
 		keyTime, hasPassed := w.Tx.Time().Add(uptime-request.Uptime).UnixNano(), uptime <= request.Uptime
 		if hasPassed || keyTime > w.Rules.KeyTimes[key]+int64(MaxKeyTimeError) {
 			w.Rules.KeyTimes[key], hasChanged = keyTime, true

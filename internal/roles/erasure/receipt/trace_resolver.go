@@ -56,18 +56,18 @@ func (r *traceResolver) lookUpDueTraceSets(ctx context.Context) (hasBacklog bool
 	if err != nil {
 		return false, err
 	}
+	now, horizon, retention := r.config.Clock.GetUptime(), r.config.Horizon.Get(), r.config.Retention.Get()
 	committed, err := controller.ReadSettings(r.Group)
 	if err != nil {
 		return false, err
 	}
-	now, horizon, retention := r.config.Clock.GetUptime(), r.config.Horizon.Get(), r.config.Retention.Get()
 	early, final := traceLookup{}, traceLookup{isFinal: true}
 	for _, set := range sets {
 		// A restored set can have the uptimes of another cluster.
 		if latest := link.ComputeSettledThrough(now, horizon) + horizon; set.FinalLookupAt == 0 || set.FinalLookupAt > latest {
 			set.FinalLookupAt = latest
-		} else if raisedAt := committed.HorizonRaise.Uptime; raisedAt > 0 && raisedAt <= now && set.FinalLookupAt < raisedAt+horizon {
-			// The set was scheduled under a shorter horizon.
+		} else if raisedAt := max(committed.HorizonRaise.Uptime, committed.UptimeJumps.Last.Uptime); raisedAt > 0 && raisedAt <= now && set.FinalLookupAt < raisedAt+horizon {
+			// The set was scheduled under a shorter horizon or an outdated uptime.
 			set.FinalLookupAt = latest
 		} else if now < set.NextLookupAt {
 			continue
