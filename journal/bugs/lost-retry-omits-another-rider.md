@@ -43,3 +43,5 @@ Half of the later runs had the fix without the rule for pending markers and the 
 **Changed checks.** No exemption of the simulation covers a record with an identity any more, unless that can be under an added alias: `TestNoRetryMayOmitARecordWithAnIdentity`. An added alias no longer excuses a record that names nobody.
 
 **Cost.** One scan of a retried record for each version of the rules, where it was left out before, and one read of the start of the tombstone journal. No format changes.
+
+**Review** by an independent tester (a model). The changed checks are [accepted](retry-ends-the-return-of-a-log.md). The seed 6000763 had failed once before this fix, on the record of a rider who was never erased, in a trace with 8 riders around an upgrade. That fits a deferred link, but the run printed no tombstones. Its other failure, a download under `unchecked_exports`, was [one of the check](export-misses-the-upgrade-scan.md): the saved history passes since that was corrected. The seed then passed 16 of 16 runs.

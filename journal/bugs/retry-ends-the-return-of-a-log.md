@@ -23,3 +23,14 @@
 **What is left,** from reading. A batch with two positions, or with a restoration from an earlier loss, still ends its returned parts.
 
 **The retry of an old batch** still omits records that have a trace and no identity, which `retry-of-a-partly-lost-old-trace` shows. The [proof](retry-of-a-partly-lost-batch.md) holds for exactly those. In one history the trace named a rider, who was erased by the stored owner after the link row had expired. In the other it named nobody, and that rider was erased too. The page is lost in both, and nothing on any disk differs, because an erasure keeps no trace of a subject beyond its link tombstones. The same retry must restore the record only in the second.
+
+**Review** by an independent tester (a model), of the scenario and of every exemption in `lost_retries.go`. Accepted: each change makes a check stricter.
+
+| Check | Verdict |
+|---|---|
+| The scenario | It required more than the surviving records. It still does for those without a subject, and now requires exactly the 127 with one, and equal counts after another retry. It only bounds the former, so it could miss a duplicate among them. |
+| `exemptUnreturnedRecords` | It now covers only a salvaged range, and only records that no storage node had and that have no identity. The product omits those by design. |
+| `exemptOmittedRecords` | A subset of the earlier exemption. It is looser than the product: the erasure may follow the retry, mentions and identities count together towards 8, and another party's identity does not protect a record. |
+| `exemptLateConflicts` | Unchanged. It excuses no batch that is read after its 409. |
+
+None of them permits an erased record or a duplicate. On real processes, a log returned the 20 unnamed records after six concurrent early retries, each once. A [second loss](second-loss-stores-restored-records-twice.md) did store records twice.

@@ -387,6 +387,11 @@ func delayReturnOfRows(i simulator.Injector, rows []record.Row, isReplaced bool,
 	newBatchSeries(i).sendNewBatches(1)
 	i.Sleep(15 * time.Second)
 	deliverLogsTo(i, leader, delayedEventName, rows)
+	return leader, follower, loseShardsBesideStoppedLog(i, follower, isReplaced, lostKinds...)
+}
+
+// loseShardsBesideStoppedLog is the part of delayReturnOfRows after the batch, which the log of follower keeps.
+func loseShardsBesideStoppedLog(i simulator.Injector, follower *simulator.Machine, isReplaced bool, lostKinds ...layout.ShardKind) (reconnect func()) {
 	i.Sleep(300 * time.Millisecond)
 	startHolder := follower.HoldDown(simulator.StopKill)
 	if i.Sleep(40 * time.Second); isReplaced {
@@ -419,7 +424,24 @@ func delayReturnOfRows(i simulator.Injector, rows []record.Row, isReplaced bool,
 	} else {
 		i.RecoverPartitions(len(lost))
 	}
-	return leader, follower, simulator.CombineEnds(reconnects)
+	return simulator.CombineEnds(reconnects)
+}
+
+// loseRestoredRows loses a shard of the rows that a retry has restored, while the log of the follower has them and their first batch.
+// With isRetryFirst, the next retry precedes the return of that log.
+func loseRestoredRows(i simulator.Injector, isRetryFirst bool) {
+	leader, follower, rows, reconnect := delayReturnOfLog(i, func(int) bool { return true }, false, layout.RowShard)
+	deliverLogsTo(i, leader, delayedEventName, rows)
+	reconnectAgain := loseShardsBesideStoppedLog(i, follower, false, layout.RowShard)
+	if isRetryFirst {
+		deliverLogsTo(i, leader, delayedEventName, rows)
+	}
+	reconnect()
+	reconnectAgain()
+	i.Sleep(time.Minute)
+	deliverLogsTo(i, leader, delayedEventName, rows)
+	i.Sleep(6 * time.Second)
+	requireCount(i, newEventCount(delayedEventName), int64(len(rows)-1))
 }
 
 // retryBeforeReturnOfLog requires records of the lost shard after delayReturnOfLog, and with isRetried after two retries of
@@ -509,6 +531,8 @@ func init() {
 	for name, run := range map[string]func(simulator.Injector){
 		"retry-before-the-return-of-a-log":            func(i simulator.Injector) { retryBeforeReturnOfLog(i, true) },
 		"delayed-return-of-a-log":                     func(i simulator.Injector) { retryBeforeReturnOfLog(i, false) },
+		"second-loss-of-restored-records":             func(i simulator.Injector) { loseRestoredRows(i, false) },
+		"retry-after-a-loss-of-restored-records":      func(i simulator.Injector) { loseRestoredRows(i, true) },
 		"erasure-during-the-return-of-a-log":          func(i simulator.Injector) { eraseDuringReturnOfLog(i, false) },
 		"erasure-during-the-return-of-a-replaced-log": func(i simulator.Injector) { eraseDuringReturnOfLog(i, true) },
 		"vetoes-in-the-return-of-a-replaced-log":      returnVetoedMentions,

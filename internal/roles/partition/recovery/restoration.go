@@ -61,7 +61,7 @@ func (r *Restorer) RestoreBatch(ctx context.Context, request *protocol.AppendReq
 	if err != nil {
 		return err
 	}
-	positionCount := len(parts)
+	var restorations []*protocol.AppendResponse
 	var unusedIDs []protocol.Digest
 	for number, lossCount := uint32(1), first.PartialLossCount; number <= lossCount; number++ {
 		id := protocol.DeriveIDInSlot(request.ID, "restoration %d of %d:%d", number, first.Partition, first.Offset)
@@ -71,7 +71,7 @@ func (r *Restorer) RestoreBatch(ctx context.Context, request *protocol.AppendReq
 		case err != nil:
 			return err
 		default:
-			parts, lossCount = append(parts, part), lossCount+part.PartialLossCount
+			restorations, lossCount = append(restorations, part), lossCount+part.PartialLossCount
 		}
 	}
 	if len(unusedIDs) == 0 || r.mayHaveExpired(first) {
@@ -81,17 +81,22 @@ func (r *Restorer) RestoreBatch(ctx context.Context, request *protocol.AppendReq
 		return err
 	}
 	var lost lostRows
-	if len(parts) == 1 {
+	if len(parts) == 1 && len(restorations) == 0 {
 		if lost, err = r.restoreAsReturnedPart(ctx, request, parts[0]); err != nil || lost.hasOmissions {
 			return err
 		}
 	}
-	for _, stored := range parts[:positionCount] {
+	for _, stored := range parts {
 		returned, err := r.endReturnedParts(ctx, stored)
 		if err != nil {
 			return err
 		}
 		parts = append(parts, returned...)
+	}
+	for _, restoration := range restorations {
+		if parts, err = r.appendPart(ctx, parts, restoration); err != nil {
+			return err
+		}
 	}
 	// Concurrent retries take the IDs in the same order, so each reads what the winner has stored.
 	for _, id := range unusedIDs {

@@ -25,6 +25,7 @@ import (
 // their ingest IDs. It stores the missing rows of each batch as a returned part, whose ID follows from the position and
 // the lowest unused number. A restoration ends that sequence with an empty batch of another payload, and reads the parts before it.
 // A retry that omits rows stores a returned part instead, because a holder may still have them.
+// A returned part or a restoration can be partly lost itself, and then has returned parts of its own.
 
 // endPayloadDigest is that of the batch that ends the returned parts. Those have the zero value.
 var endPayloadDigest = protocol.Digest{1}
@@ -50,20 +51,31 @@ func (r *Restorer) endReturnedParts(ctx context.Context, stored *protocol.Append
 			return parts, err
 		}
 		part, err := r.lookUpID(ctx, id)
+		if err == nil {
+			parts, err = r.appendPart(ctx, parts, part)
+		}
 		if err != nil {
 			return nil, err
 		}
-		parts = append(parts, part)
 	}
 	return parts, nil
+}
+
+// appendPart appends part to parts. If that may be partly lost, it also ends and appends the returned parts of part.
+func (r *Restorer) appendPart(ctx context.Context, parts []*protocol.AppendResponse, part *protocol.AppendResponse) ([]*protocol.AppendResponse, error) {
+	if parts = append(parts, part); part.PartialLossCount == 0 {
+		return parts, nil
+	}
+	returned, err := r.endReturnedParts(ctx, part)
+	return append(parts, returned...), err
 }
 
 // restoreAsReturnedPart returns the lost rows of request, the batch at stored, or the zero value if its returned parts have
 // ended. If the result has omissions, it has stored its rows as the next returned part.
 func (r *Restorer) restoreAsReturnedPart(ctx context.Context, request *protocol.AppendRequest, stored *protocol.AppendResponse) (lost lostRows, _ error) {
 	parts := []*protocol.AppendResponse{stored}
-	for cluster.ReturnedRowsGate.IsOpen(r.View.Map().ClusterVersion) {
-		id := batchPosition{stored.Partition, stored.Offset}.derivePartID(len(parts))
+	for number := 1; cluster.ReturnedRowsGate.IsOpen(r.View.Map().ClusterVersion); number++ {
+		id := batchPosition{stored.Partition, stored.Offset}.derivePartID(number)
 		part, err := r.lookUpID(ctx, id)
 		if status.Is(err, status.NotFound) {
 			if lost, err = r.findLostRows(ctx, request, parts); err != nil || !lost.hasOmissions || len(lost.rows) == 0 {
@@ -78,7 +90,9 @@ func (r *Restorer) restoreAsReturnedPart(ctx context.Context, request *protocol.
 		} else if err != nil {
 			return lost, err
 		}
-		parts = append(parts, part)
+		if parts, err = r.appendPart(ctx, parts, part); err != nil {
+			return lost, err
+		}
 	}
 	return lostRows{}, nil
 }
@@ -216,7 +230,11 @@ func (r *Restorer) returnBatch(ctx context.Context, position batchPosition, rows
 		} else if err != nil {
 			return err
 		}
-		storedCounts, err := r.countStoredRows(ctx, rows, []*protocol.AppendResponse{part})
+		parts, err := r.appendPart(ctx, nil, part)
+		if err != nil {
+			return err
+		}
+		storedCounts, err := r.countStoredRows(ctx, rows, parts)
 		if err != nil {
 			return err
 		}
