@@ -45,3 +45,5 @@ Half of the later runs had the fix without the rule for pending markers and the 
 **Cost.** One scan of a retried record for each version of the rules, where it was left out before, and one read of the start of the tombstone journal. No format changes.
 
 **Review** by an independent tester (a model). The changed checks are [accepted](retry-ends-the-return-of-a-log.md). The seed 6000763 had failed once before this fix, on the record of a rider who was never erased, in a trace with 8 riders around an upgrade. That fits a deferred link, but the run printed no tombstones. Its other failure, a download under `unchecked_exports`, was [one of the check](export-misses-the-upgrade-scan.md): the saved history passes since that was corrected. The seed then passed 16 of 16 runs.
+
+On real processes, 12 runs stored about 470 records in 60 random traces, interleaved erasures with rule changes, lost shards and retried concurrently. They covered affixes, aliases, exempt keys, patterns, other parties, emails, sessions, an expired `link_horizon`, recovered controllers and data of release 0.4.0. No erased record returned, and none with a plain identity stayed absent. A build whose `MayBeLinked` is always false restored 54 erased records.
