@@ -17,3 +17,5 @@
 **Test.** `TestIdentityOfEarlierRulesVetoesNoDroppedMentionAfterTheHorizon` has the rule change before and after the expiry, and both failed before. Its mention in a later window was expected to fail too, but that link row has a late marker and has always stayed. A true veto, one that follows the mention and a trace that is shared later keep their records.
 
 **Cost.** The link rows of a trace with a vetoed mention take disk space for the retention instead of 13 hours. The erasure of a mentioned subject reads them and appends a link tombstone for each such trace, as it did within the horizon. Neither was measured. The format is unchanged.
+
+**Seeds.** 38 of 40 passed. 9106 (`expired_record` after a recovery of the controllers) fails without this change too. 9134, which loses both storage replicas, fails now and then in three ways. A metric point that a surviving disk has held is absent, also without this change. A whole batch is absent whose 200 came just after `recover`, with a lost position. And once an unnamed record was absent from a trace with a rejected identity and an erased mention in one batch, which was probably lost. That history was not saved, and the cause is unknown. A row that this change keeps always has the veto of its mention, and the test has that trace without the loss.

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"time"
 
+	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/commands/inspect"
@@ -60,6 +62,28 @@ func (c lostBatchCase) run(i simulator.Injector) {
 	requireCount(i, linkedCount, c.expectedCount)
 }
 
+// countAfterMentionInLostTrace loses a batch with lostBody. It then stores the linked record
+// and a mention, erases the subject of that, and returns how many linked records remain.
+func countAfterMentionInLostTrace(i simulator.Injector, lostBody string) (count uint64) {
+	i.Sleep(15 * time.Second)
+	sendLinkedRecordWith(i, lostBody)
+	i.Sleep(30 * time.Second)
+	replaceAndRecover(i, i.WaitUntilRepaired(), i.ListMachinesWithRole(cluster.RoleStorage))
+	requireCount(i, linkedCount, 0)
+	sendLinkedRecordWith(i, mentionBody)
+	i.Sleep(6 * time.Second)
+	requireCount(i, linkedCount, 1)
+	eraseAndWait(i, mentionedSubject)
+	i.RetryUntilSuccess("the count", func(ctx context.Context, c *client.Client) error {
+		response, err := c.Count(ctx, linkedCount)
+		if err == nil {
+			count = response.Count
+		}
+		return err
+	})
+	return count
+}
+
 func init() {
 	vetoed, job := []string{"user.id=70000001", mentionBody}, []string{"user.id=" + mentionedSubject.Value}
 	for index := range link.MaxValueCount {
@@ -75,13 +99,30 @@ func init() {
 		"lost-riders-of-a-shared-trace":       {bodies: job, expectedCount: 1},
 		"lost-link-row-of-a-lone-mention":     {bodies: []string{mentionBody}},
 	} {
-		// The workload of the seed 0 changes no rule. A filing after a rule change would wait for storage.
-		scenarios[name] = simulator.Scenario{
-			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: lost.run,
-			Configure: func(c *config.Config) {
-				configureOnePartition(c)
-				c.RegroupInterval, c.LinkHorizon = 0, link.DefaultHorizon
-			},
+		addLostStorageScenario(name, lost.run)
+	}
+
+	// The surviving data of these two scenarios has the same records and links.
+	addLostStorageScenario("mention-after-a-lost-record", func(i simulator.Injector) {
+		if count := countAfterMentionInLostTrace(i, "trip.id=70000001"); count != 0 {
+			i.Failf("%d linked records remain, expected 0", count)
 		}
+	})
+	knownIssues["mention-after-a-lost-identity"] = "an identity that is lost with every copy vetoes no mention"
+	addLostStorageScenario("mention-after-a-lost-identity", func(i simulator.Injector) {
+		if count := countAfterMentionInLostTrace(i, vetoed[0]); count != 1 {
+			reportViolation(i, "%d records of the other rider remain, expected 1", count)
+		}
+	})
+}
+
+func addLostStorageScenario(name string, run func(simulator.Injector)) {
+	// The workload of the seed 0 changes no rule. A filing after a rule change would wait for storage.
+	scenarios[name] = simulator.Scenario{
+		HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: run,
+		Configure: func(c *config.Config) {
+			configureOnePartition(c)
+			c.RegroupInterval, c.LinkHorizon = 0, link.DefaultHorizon
+		},
 	}
 }

@@ -32,13 +32,15 @@ func TestIdentityOfEarlierRulesVetoesNoDroppedMentionAfterTheHorizon(t *testing.
 			runConfiguredCluster(t, configure, func(t *testing.T, c configuredCluster) {
 				c.changeRules(c.admin.DropService(t.Context(), client.ServiceDropRequest{Name: "noisy"}))
 				control, affected, vetoed := fmt.Sprintf("%032x", 1), fmt.Sprintf("%032x", 2), fmt.Sprintf("%032x", 3)
-				laterVetoed, job := fmt.Sprintf("%032x", 4), fmt.Sprintf("%032x", 5)
+				laterVetoed, job, droppedVeto := fmt.Sprintf("%032x", 4), fmt.Sprintf("%032x", 5), fmt.Sprintf("%032x", 6)
+				sendDroppedLogs(c, "veto", []storedLog{{droppedVeto, "user_id=99001122"}})
 				c.requireResponse("{}", "stored", formatStoredLogsAt(time.Now(), []storedLog{
 					{control, "user_id=ada1815x"}, {control, "charged user_48213007"}, {control, "Storgata 1"},
 					{affected, "user_id=bob1906x"}, {affected, "Storgata 2"},
 					{vetoed, "user_id=77001122"}, {vetoed, "Storgata 3"},
 					{laterVetoed, "user_id=eve1912x"}, {laterVetoed, "Storgata 4"},
 					{job, "user_id=66001100"}, {job, "Storgata 5"},
+					{droppedVeto, "charged user_48213007"}, {droppedVeto, "Storgata 6"},
 				}))
 				time.Sleep(delays.mention)
 				sendDroppedLogs(c, "mentions", []storedLog{{affected, mention}, {vetoed, mention}, {laterVetoed, mention}, {job, mention}})
@@ -67,19 +69,19 @@ func TestIdentityOfEarlierRulesVetoesNoDroppedMentionAfterTheHorizon(t *testing.
 				time.Sleep(4 * horizon)
 				exportID := createLogExport(t, c)
 				c.eraseSubject("user.id", "48213007", "CASE-A")
-				c.requireLogCount(12)
+				c.requireLogCount(13)
 
 				// Only the two records of affected go.
 				c.eraseSubject("user.id", "59990020", "CASE-B")
-				c.requireLogCount(10)
-				if rowCount := waitForExport(t, c, exportID).RowCount; rowCount != 10 {
-					t.Errorf("the export has %d rows, expected 10", rowCount)
+				c.requireLogCount(11)
+				if rowCount := waitForExport(t, c, exportID).RowCount; rowCount != 11 {
+					t.Errorf("the export has %d rows, expected 11", rowCount)
 				}
 				// Of the job, only the record that names this rider goes.
 				c.eraseSubject("user.id", "66001100", "CASE-C")
-				c.requireLogCount(9)
+				c.requireLogCount(10)
 				c.eraseSubject("user.id", "77001122", "CASE-D")
-				c.requireLogCount(7)
+				c.requireLogCount(8)
 			})
 		})
 	}
