@@ -14,6 +14,8 @@
 
 **Tests.** `TestRoundCommitsAfterBothReplicasOfAPartitionRestart` was the expected failure. It now covers each pair of nodes at the scans and the joins, with a ninth value in each partition, and fails if the joins give owners. Its earlier checks, which expect owners, are in `TestRoundWithoutAPartitionFailsBelowClusterVersion3`. The scenario `lost-partitions-in-rounds` provokes three such rounds among erasures.
 
+**Check.** An independent tester (a model) killed both replicas after the plan of a round, on 6 and 8 storage nodes, and those rounds committed without owners. Dry runs, exports, erasures and receipts of linked, vetoed and shared traces were exact, also after the links had expired. With the only identity in the lost partition, an export lost the linked records after retention had removed the stored ones. The test had dropped its checks that the shards regain two holders and that every node releases the round, and has them again.
+
 **Cost.** The link rows of such a round stay for the retention, and erasures find its records by trace. One field of the request of a join.
 
 **Open.** Rounds still fall behind under frequent restarts, because each leaves the rows of its lost sources. The check on real processes was not repeated: this saves about one round of eight, which is within its spread.

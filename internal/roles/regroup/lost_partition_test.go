@@ -40,10 +40,11 @@ func TestRoundCommitsAfterBothReplicasOfAPartitionRestart(t *testing.T) {
 				if c.requireCommit(); c.countEvents("owners_omitted") != 1 || c.Layout().UnownedFrontier == nil {
 					t.Fatalf("%d rounds have omitted their owners, and the layout has the unowned frontier %v", c.countEvents("owners_omitted"), c.Layout().UnownedFrontier)
 				}
-				c.compact()
-				if _, lateCount := c.requireSafeOwners(); lateCount == 0 {
-					t.Error("no row lacks an owner")
-				}
+				c.requireRepairedWithCheck(func() {
+					if _, lateCount := c.requireSafeOwners(); lateCount == 0 {
+						t.Error("no row lacks an owner")
+					}
+				})
 			})
 		}
 	}

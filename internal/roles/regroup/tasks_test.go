@@ -71,6 +71,12 @@ func (c *testCluster) requireCommit() {
 // requireRepaired regroups the rest, and checks the shards once each has two holders again.
 func (c *testCluster) requireRepaired() {
 	c.t.Helper()
+	c.requireRepairedWithCheck(c.requireAllRegrouped)
+}
+
+// requireRepairedWithCheck is requireRepaired with checkShards as the check of the rows.
+func (c *testCluster) requireRepairedWithCheck(checkShards func()) {
+	c.t.Helper()
 	c.compact()
 	for range 3 {
 		c.repairShards()
@@ -83,7 +89,7 @@ func (c *testCluster) requireRepaired() {
 		}
 	}
 	for range 4 {
-		c.requireAllRegrouped()
+		checkShards()
 	}
 	for _, n := range c.nodes {
 		n.requireReleased()
