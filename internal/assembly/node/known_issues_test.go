@@ -74,3 +74,26 @@ func TestReceiptCountsATraceOfMentionsThatOnlyAnExportHas(t *testing.T) {
 	require.NoError(t, countExportedKeptTraces(t, "cache miss user_%d", false))
 	require.ExpectFailure(t, "a receipt omits a trace that only an export has, unless identities of user.id share it", countExportedKeptTraces(t, "cache miss user_%d", true))
 }
+
+// Neither a comparison nor a mention beyond link.MentionCounterCount links a trace of any size.
+func TestExportAddsNoKeptTraceForAMatchThatLinksNothing(t *testing.T) {
+	mentions := ""
+	for index := range link.MentionCounterCount {
+		mentions += fmt.Sprintf("user_%d ", 59991000+index)
+	}
+	runConfiguredCluster(t, func(*Options) {}, func(t *testing.T, c configuredCluster) {
+		var logs []storedLog
+		for number, body := range []string{"user_id > 48213000", mentions + "user_48213000", "user.id=48213000"} {
+			traceID := fmt.Sprintf("%032x", number+1)
+			logs = append(logs, storedLog{traceID, body})
+			for index := range link.MaxValueCount + 1 {
+				logs = append(logs, storedLog{traceID, fmt.Sprint("user.id=", 59990000+index)})
+			}
+		}
+		c.requireResponse("{}", "jobs", formatStoredLogsAt(time.Now(), logs))
+		createLogExport(t, c)
+		if count := c.eraseAndCountKeptTraces("48213000"); count != 1 {
+			t.Errorf("the receipt counts %d kept traces, expected only the one with the identity", count)
+		}
+	})
+}

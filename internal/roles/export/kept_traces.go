@@ -23,13 +23,21 @@ func (s keptTraceSet) addRows(view *tombstone.View, rows []record.Row) error {
 		return nil
 	}
 	groups := view.Matcher().KeyGroups()
+	var named []record.Owner
 	for index := range rows {
 		row := &rows[index]
 		if !row.CanLink() || !groups.IsShared(row.Owners, link.PersonKey) {
 			continue
 		}
-		for _, digest := range row.NamedSubjects() {
-			if erasure, isErased, err := view.Lookup(digest); err != nil {
+		if erasure, err := view.FindErasure(row.NamedSubjects()); err != nil {
+			return err
+		} else if erasure == 0 {
+			continue
+		}
+		// Unlike NamedSubjects, the owners have no subject for a match that links no trace, such as a comparison.
+		named = view.Matcher().AppendNamedSubjects(named[:0], row)
+		for _, owner := range named {
+			if erasure, isErased, err := view.Lookup(owner.Digest); err != nil {
 				return err
 			} else if isErased {
 				s[tombstone.KeptTrace{Erasure: erasure, TraceHash: view.Digester().HashTrace(&row.TraceID)}] = struct{}{}
