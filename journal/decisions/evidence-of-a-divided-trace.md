@@ -15,6 +15,6 @@ No digest covers the evidence, so the parts and their IDs are as before. The emp
 
 **Wrong guesses.** The first version took the first record of each value, so one huge record could use the quota and then exceed the limit of the evidence. It also cut that evidence by size alone, which kept the small record of the erased rider and started its late link before the nine large ones were logged. That would have erased more than before. Incomplete evidence now names no erased subject.
 
-**Cost.** Only for such a trace: one more parse and match of its records, and in each part the evidence and its link rows. Each part of an erased rider's trace waits for a provisional entry. The worst case tried was 250,000 logs and five records with 900,000 identities each, on three processes of an overloaded machine. It got the right verdict after 175 s, with 1.3 GiB in a node. That is one run, in which every empty batch still carried the evidence. A run with it in only the first was stopped after 170 s, and one without any evidence after 120 s, both including their builds, so the share of the evidence is unknown.
+**Cost.** Only for such a trace: one more parse and match of its records, and in each part the evidence and its link rows. Each part of an erased rider's trace waits for a provisional entry. The worst case tried was 250,000 logs and five records with 900,000 identities each, on three processes of an overloaded machine. It got the right verdict after 175 s, with 1.3 GiB in a node. That is one run, in which every empty batch still carried the evidence. A run with it in only the first was stopped after 170 s, and one without any evidence after 120 s, both including their builds, so the share of the evidence was unknown. [A later comparison](../bugs/selection-of-evidence-nears-the-memory-limit.md) in cgroups of 1 GiB has it, and led to a fix.
 
 **What remains.** The evidence has at most 24 MiB, above the 20 MiB that the gateway receives, and half of the limits on subjects and tokens. Without that bound, evidence near a limit would leave each part one record. Values that are only in larger records count when their part arrives (`TestEvidenceBeyondItsLimitsSharesATrace`). Below cluster version 3 no rejected row is sent.

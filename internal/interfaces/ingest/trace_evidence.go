@@ -34,6 +34,11 @@ const (
 	maxEvidenceRowCount   = otlp.MaxRowCount / 2
 	maxEvidenceProbeCount = subject.MaxProbeCount / 2
 	maxEvidenceTokenCount = subject.MaxInheritedTokenCount / 2
+	// maxScannedProbeCount bounds the probes of several records that are scanned together. Their
+	// node may be the leader of another batch at the same time, which can have subject.MaxProbeCount.
+	maxScannedProbeCount = subject.MaxProbeCount / 8
+	// chunkBytes is the size of the records that are scanned together, so that few scans exceed maxScannedProbeCount.
+	chunkBytes = 256 << 10
 	// probeBytes is the memory of the digest and the naming of one probe.
 	probeBytes = 40
 )
@@ -68,6 +73,7 @@ type evidenceSelector struct {
 	// values has those of each group that have the smallest records.
 	values  map[valueGroup][]evidenceValue
 	namings []record.Naming
+	digests []record.SubjectDigest
 	// reservedProbeBytes covers the namings above the usual number.
 	reservedProbeBytes int
 }
@@ -86,12 +92,19 @@ func (r *requestSplitter) selectEvidence(ctx context.Context, keys otlp.KeyRange
 	return s.applyLimits()
 }
 
-// scanRange adds the evidence among the records that keys selects. It skips a record that exceeds a limit by itself.
-func (s *evidenceSelector) scanRange(ctx context.Context, keys otlp.KeyRange) error {
+func checkRequestContext(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return status.Errorf(status.Unavailable, "the request has ended: %v", err)
 	}
-	if err := s.scanPart(keys); !status.Is(err, status.TooLarge) {
+	return nil
+}
+
+// scanRange adds the evidence among the records that keys selects. It skips a record that exceeds a limit by itself.
+func (s *evidenceSelector) scanRange(ctx context.Context, keys otlp.KeyRange) error {
+	if err := checkRequestContext(ctx); err != nil {
+		return err
+	}
+	if err := s.scanPart(ctx, keys); !status.Is(err, status.TooLarge) {
 		return err
 	}
 	bounds := s.splitter.slicer.NarrowRange(keys)
@@ -106,7 +119,7 @@ func (s *evidenceSelector) scanRange(ctx context.Context, keys otlp.KeyRange) er
 }
 
 // scanPart is scanRange for records within the limits of one batch, and otherwise fails with status.TooLarge.
-func (s *evidenceSelector) scanPart(keys otlp.KeyRange) error {
+func (s *evidenceSelector) scanPart(ctx context.Context, keys otlp.KeyRange) error {
 	signal, memory := s.splitter.request.signal, s.splitter.memory
 	body, err := s.splitter.slicer.SliceRecords(keys)
 	if err != nil {
@@ -126,13 +139,51 @@ func (s *evidenceSelector) scanPart(keys otlp.KeyRange) error {
 		return err
 	}
 	otlp.ResolveTraceIDs(batch.Rows)
-	if _, err := s.fillNamings(&batch, len(body), subject.MaxProbeCount); err != nil {
-		return err
-	}
-	if err := s.addValues(batch.Rows); err != nil {
-		return err
+	for rows := batch.Rows; len(rows) > 0; {
+		rowCount := countChunkRows(rows)
+		if err := s.scanRows(ctx, rows[:rowCount], len(body)); err != nil {
+			return err
+		}
+		rows = rows[rowCount:]
 	}
 	return s.copyRecords()
+}
+
+// countChunkRows returns the length of the first chunk of rows, which is not empty.
+// Each chunk scans its resource and scope again, so it may be as large as those.
+func countChunkRows(rows []record.Row) int {
+	remainingBytes := max(chunkBytes, len(rows[0].Resource)+len(rows[0].Scope))
+	for index := range rows {
+		if remainingBytes -= measureFields(&rows[index]); remainingBytes < 0 {
+			return max(index, 1)
+		}
+	}
+	return len(rows)
+}
+
+// scanRows adds the evidence among rows, which are of a part with bodyBytes. It skips a row that exceeds subject.MaxProbeCount by itself.
+func (s *evidenceSelector) scanRows(ctx context.Context, rows []record.Row, bodyBytes int) error {
+	if err := checkRequestContext(ctx); err != nil {
+		return err
+	}
+	probeLimit := subject.MaxProbeCount
+	if len(rows) > 1 {
+		probeLimit = maxScannedProbeCount
+	}
+	chunk := record.Batch{Rows: rows, Digests: s.digests}
+	_, err := s.fillNamings(&chunk, bodyBytes, probeLimit)
+	switch s.digests = chunk.Digests; {
+	case err == nil:
+		return s.addValues(rows)
+	case !status.Is(err, status.TooLarge):
+		return err
+	case len(rows) == 1:
+		return nil
+	}
+	if err := s.scanRows(ctx, rows[:len(rows)/2], bodyBytes); err != nil {
+		return err
+	}
+	return s.scanRows(ctx, rows[len(rows)/2:], bodyBytes)
 }
 
 // fillNamings sets s.namings to those of batch, for whose bodyBytes memory is reserved.
@@ -140,14 +191,15 @@ func (s *evidenceSelector) fillNamings(batch *record.Batch, bodyBytes, probeLimi
 	fill := func(limit int) (int, error) {
 		return s.view.Matcher().FillLoggedNamings(batch, &s.namings, limit, func(record.SubjectDigest) logpos.Sequence { return 0 })
 	}
-	if tokenCount, err = fill(min(batches.GetUsualProbeLimit(bodyBytes), probeLimit)); !status.Is(err, status.TooLarge) {
+	usualLimit := min(batches.GetUsualProbeLimit(bodyBytes), probeLimit)
+	if tokenCount, err = fill(usualLimit); !status.Is(err, status.TooLarge) || usualLimit == probeLimit {
 		return tokenCount, err
 	}
-	if s.reservedProbeBytes == 0 {
-		if err := s.splitter.memory.grow(probeBytes * probeLimit); err != nil {
+	if addedBytes := probeBytes*probeLimit - s.reservedProbeBytes; addedBytes > 0 {
+		if err := s.splitter.memory.grow(addedBytes); err != nil {
 			return 0, err
 		}
-		s.reservedProbeBytes = probeBytes * probeLimit
+		s.reservedProbeBytes += addedBytes
 	}
 	return fill(probeLimit)
 }

@@ -145,3 +145,35 @@ func TestEvidenceBeyondItsLimitsSharesATrace(t *testing.T) {
 	violation := postDividedTrace(t, 100, "user.id=48213000", listIdentities(59990020, link.MaxValueCount+1, padding))
 	require.ExpectFailure(t, "the parts of a trace lack the identities that are only in very large records", violation)
 }
+
+func TestSelectionOfEvidenceScansFewSubjectsAtATime(t *testing.T) {
+	const identityCount, rowCount = 16, 75_000
+	var resource []byte
+	for index := range identityCount {
+		value := wire.AppendBytes(nil, 1, fmt.Sprint(59990020+index))
+		resource = wire.AppendBytes(resource, 1, wire.AppendBytes(wire.AppendBytes(nil, 1, "user.id"), 2, value))
+	}
+	resource = wire.AppendBytes(nil, 1, resource)
+	body := otlp.AppendRequest(nil, record.Logs, slices.Repeat([]record.Row{{Signal: record.Logs, Time: 1, TraceID: [16]byte{1}, Resource: resource}}, rowCount))
+	runSimulated(t, Config{}, func(t *testing.T, f *fixture) {
+		slicer, err := otlp.NewSlicer(record.Logs, body)
+		require.NoError(t, err)
+		splitter := &requestSplitter{memory: &reservation{budget: &f.service.budget}, request: submission{signal: record.Logs}, slicer: slicer}
+		defer splitter.memory.release()
+		selector := &evidenceSelector{splitter: splitter, view: tombstonetest.OpenSet(t, f.env, "tombstones").View(), values: map[valueGroup][]evidenceValue{}}
+		require.NoError(t, selector.scanRange(t.Context(), otlp.AllKeys))
+		if valueCount := len(selector.values[valueGroup{traceID: [16]byte{1}, key: link.PersonKey}]); valueCount != identityCount {
+			t.Errorf("the evidence has %d values, expected %d", valueCount, identityCount)
+		}
+		if namingCount := cap(selector.namings); namingCount > 2*maxScannedProbeCount {
+			t.Errorf("the scan has held %d namings, expected at most %d", namingCount, 2*maxScannedProbeCount)
+		}
+	})
+}
+
+func TestEvidenceComesFromEveryChunkOfAPart(t *testing.T) {
+	for _, paddingBytes := range []int{chunkBytes / 4, chunkBytes} {
+		riders := listIdentities(59990020, link.MaxValueCount+1, strings.Repeat(" ", paddingBytes))
+		require.NoError(t, postDividedTrace(t, 100, "user.id=48213000", riders))
+	}
+}
