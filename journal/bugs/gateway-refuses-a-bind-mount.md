@@ -19,3 +19,5 @@ In the last case the files of a dedicated and of a shared volume are equally inv
 **Test.** `TestGatewayDoesNotStartOnAVolumeWithOtherWriters`, with bind mounts. Docker, Kubernetes and systemd were not run.
 
 **Cost.** None.
+
+**A path outside ASCII.** An independent tester (a model) found that the script then refused such a mount point under `LC_ALL=C`, where `findmnt` escapes its bytes. That call now has the locale `C.UTF-8`. `TestGatewayStartsOnAVolumeWithANonASCIIPath` failed before.

@@ -97,7 +97,7 @@ By an independent tester (a model) that wrote none of these checks. A *mutation*
 
 One of those seeds, 6000812, failed another rule. It did so again in 1 of 21 repeats: after the recovery of lost storage, the retry of a lost batch had 9 rejected records, and the check expected at most 8. Its trace had the mention of an erased rider and the identity of another. That the retry left out an unnamed record of that trace is inferred from the counts. The check is unchanged.
 
-`TestTombstoneCheckMakesNoRPC` failed in 1 of 20 runs, in the part that allows no call. Two leaderships had returned to their preferred nodes 5 s after the restart, which made 4 calls of `partition.check_replica` and one of `partition.reserve`. Each may now be called 12 times among 120 batches. This review wrote that allowance, so it has no independent one.
+`TestTombstoneCheckMakesNoRPC` failed in 1 of 20 runs, in the part that allows no call. Two leaderships had returned to their preferred nodes 5 s after the restart, which made 4 calls of `partition.check_replica` and one of `partition.reserve`. Each may now be called 12 times among 120 batches. Another developer (a model) has read that allowance: one call for each batch would exceed it tenfold.
 
 **The script for an erasure without the ledger** is outdated, not the product. It waits for a count before it files, and a cluster without its ledger [refuses reads](../bugs/reads-without-the-ledger.md) on purpose. A copy that waits only for leaders and nodes held in 2 of 2 runs and without its trigger, and still found the bug at 7554404.
 

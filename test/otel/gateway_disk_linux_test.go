@@ -214,3 +214,19 @@ func checkRestartWithFullDisk(t *testing.T, startGateway func(configURIs ...stri
 	}
 	return nil
 }
+
+// systemd sets no locale, and findmnt then escapes each byte above ASCII.
+func TestGatewayStartsOnAVolumeWithANonASCIIPath(t *testing.T) {
+	volume := filepath.Join(t.TempDir(), "kø")
+	require.NoError(t, os.Mkdir(volume, 0o700))
+	if err := syscall.Mount("tmpfs", volume, "tmpfs", 0, "size=1m,mode=755"); err != nil {
+		t.Skipf("cannot mount a tmpfs: %v", err)
+	}
+	defer func() { require.NoError(t, syscall.Unmount(volume, 0)) }()
+	t.Setenv("LC_ALL", "C")
+	t.Setenv("GATEWAY_START_BYTES", "1024")
+	t.Setenv("GATEWAY_QUEUE_DIRECTORY", filepath.Join(volume, "queue"))
+	if err := reserveQueueSpace(t); err != nil {
+		t.Errorf("the script returned %v, expected success", err)
+	}
+}
