@@ -9,6 +9,7 @@ import (
 
 	"github.com/torvik/tombline/client"
 	"github.com/torvik/tombline/internal/base/cluster"
+	"github.com/torvik/tombline/internal/base/settings"
 	"github.com/torvik/tombline/internal/roles/erasure/ledger"
 	"github.com/torvik/tombline/internal/roles/partition/logentry"
 	"github.com/torvik/tombline/internal/roles/partition/state"
@@ -85,6 +86,10 @@ func TestVersion5FixtureOfRareFieldsDecodes(t *testing.T) {
 		})
 	expectDecodedJSON(t, `{"fence":{"owner":1,"recovery_count":2},"rebound_count":3}`, logentry.Update{Fence: &logentry.Fence{Owner: 1, RecoveryCount: 2}, ReboundCount: 3})
 	expectDecodedJSON(t, `{"fences":{"1":2},"rebound_count":3,"confirmed_term":4}`, state.State{Fences: state.Fences{1: 2}, ReboundCount: 3, ConfirmedTerm: 4})
+	expectDecodedJSON(t, `{"uptime_jumps":{"map_version":1,"last":{"uptime":2,"length":3},"last_after_ingest":{"uptime":4,"length":5}}}`,
+		settings.Committed{UptimeJumps: settings.UptimeJumps{
+			MapVersion: 1, Last: settings.UptimeJump{Uptime: 2, Length: 3}, LastAfterIngest: settings.UptimeJump{Uptime: 4, Length: 5},
+		}})
 	expectedState := ledger.State{CountedCopyID: 1}
 	expectedState.Links.CompactedThrough, expectedState.Links.SearchedBarrier = 2, 3
 	expectDecodedJSON(t, `{"counted_copy_id":1,"links":{"compacted_through":2,"searched_barrier":3}}`, expectedState)
