@@ -30,6 +30,6 @@ So the cause in that scenario is inferred. A passing run shows that the logs are
 
 **Cost.** Up to 64 MiB of memory and disk for each replica. One call of storage at the first drop after a start. A replica that starts under load keeps its newest backups until it has caught up with the leader, and may write them once.
 
-**Limits.** A running replica gives up the lost batches of its spill beyond 64 MiB, and logs a warning. A storage replica that was stopped before a round still drops the rows of that round without a comparison with lost shards.
+**Limits.** A running replica gives up the lost batches of its spill beyond 64 MiB, and logs a warning. A storage replica that was stopped before a round still drops the rows of that round without a comparison with lost shards. Both are open bugs, and no fix was attempted. An independent tester (a model) added their expected failures: `lost-storage-beside-a-large-spill` counts 1,024 of 1,280 records, and `lost-shards-beside-a-stale-storage-replica` 0 of 1.
 
 **Tests.** `lost-storage-beside-a-stopped-spill`, `lost-shard*-beside-a-stopped-spill`, `lost-shards-of-an-erased-trace-in-a-spill` and `lost-shard-beside-the-tail-of-a-seed` failed before. `lost-storage-beside-an-erased-spill` requires that nothing erased returns. The two causes from reading have no test.

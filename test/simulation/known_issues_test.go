@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/torvik/tombline/internal/loadtools/verify"
 	"github.com/torvik/tombline/internal/testsupport/require"
 )
 
@@ -17,14 +19,33 @@ var intermittentIssues = []struct {
 	failurePattern *regexp.Regexp
 }{{
 	name: "a failed run omits records with a trace if the window after their lost one survives, and an erasure follows the loss", scenarioNames: []string{"last-copy-in-a-failed-round-beside-a-later-erasure"},
-	failurePattern: regexp.MustCompile(`FAILURE: history, which starts at [^ ]+ \[missing_record: `),
+	failurePattern: regexp.MustCompile(`FAILURE: history, which starts at [^ ]+ \[missing_record: .*`),
 }}
+
+// violationPattern matches the start of a verify.Violation, and captures its rule.
+var violationPattern = regexp.MustCompile(`(\w+): \S* of \S* at \S* from `)
+
+// hasSeveralRules reports whether failure lists the violations of more than one rule.
+func hasSeveralRules(failure string) bool {
+	matches := violationPattern.FindAllStringSubmatch(failure, -1)
+	return slices.ContainsFunc(matches, func(match []string) bool { return match[1] != matches[0][1] })
+}
+
+func TestKnownIssueHidesNoViolationOfAnotherRule(t *testing.T) {
+	missing := verify.Violation{Rule: "missing_record", Kind: "query", History: "first", Node: "n1", Description: "a record is absent"}
+	other := missing
+	other.Rule = "erased_record"
+	if hasSeveralRules(fmt.Sprint([]verify.Violation{missing, missing})) || !hasSeveralRules(fmt.Sprint([]verify.Violation{missing, other})) {
+		t.Fatal("hasSeveralRules does not tell one rule from two")
+	}
+}
 
 // expectKnownIssue skips t if events, the log of a failed run of scenarioName, shows one of intermittentIssues and no other failure.
 func expectKnownIssue(t *testing.T, scenarioName, events string) {
 	t.Helper()
 	for _, issue := range intermittentIssues {
-		if failure := issue.failurePattern.FindString(events); failure != "" && strings.Count(events, "FAILURE:") == 1 && slices.Contains(issue.scenarioNames, scenarioName) {
+		if failure := issue.failurePattern.FindString(events); failure != "" && !hasSeveralRules(failure) &&
+			strings.Count(events, "FAILURE:") == 1 && slices.Contains(issue.scenarioNames, scenarioName) {
 			require.ExpectIntermittentFailure(t, issue.name, errors.New(failure))
 		}
 	}
