@@ -16,6 +16,6 @@
 
 **Cost.** Nothing without a loss, but one more decoding if a derived link is searched while a replica has kept entries. In that hour, a search that would erase a trace makes one more call of each node.
 
-**Limits.** A holder that restarts between the two reads of one search forgets what it has resent. A search other than one for derived links skips a node that is down. The entries of a log that a recovery discards are not read.
+**Limits.** A holder that restarts between the two reads of one search forgets what it has resent. A search other than one for derived links skips a node that is down. The entries of a discarded log are read only [after a loss of storage or shards](released-log-vetoes-nothing.md).
 
 **Tests.** `lost-storage-of-protected-traces` and `lost-storage-of-protected-traces-of-a-stopped-log` counted 1 of 6 unnamed records in 4 of 4 seeds each.

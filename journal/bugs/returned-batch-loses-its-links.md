@@ -16,4 +16,4 @@
 | Resend only the markers | The identity that vetoes a mention can be lost with the same link row, so the search would erase another person's trace. Not built. |
 | **Resend the whole link rows, merged across its batches** | Chosen. `vetoes-in-the-return-of-a-replaced-log` keeps every vetoed trace. |
 
-It costs one more decoding of those batches, and one commit for 1,000 such traces. A batch older than `link_horizon` resends no links. A veto that only another released replica has can still come too late.
+It costs one more decoding of those batches, and one commit for 1,000 such traces. A batch older than `link_horizon` resends no links. A veto that only another released replica has [came too late](released-log-vetoes-nothing.md).

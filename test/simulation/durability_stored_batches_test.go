@@ -170,7 +170,8 @@ func loseStorageOfSplitTrace(i simulator.Injector) {
 
 // loseStorageOfProtectedTraces destroys both storage disks while only the logs of several partitions have a vetoed and a shared trace.
 // Their subject is erased before the recovery, so its links are searched while the identities of the others await their resend.
-func loseStorageOfProtectedTraces(i simulator.Injector, isHolderStopped bool) {
+// With holder.isHolderReplaced, only the released replicas of one collector have those identities.
+func loseStorageOfProtectedTraces(i simulator.Injector, holder lostStorageCase) {
 	i.Sleep(20 * time.Second)
 	description, storage := i.WaitUntilRepaired(), i.ListMachinesWithRole(cluster.RoleStorage)
 	leader, follower := findLogMachines(i)
@@ -179,28 +180,41 @@ func loseStorageOfProtectedTraces(i simulator.Injector, isHolderStopped bool) {
 		return record.Row{Signal: record.Logs, TraceID: [16]byte{7, 8, byte(trace)}, Time: 1, Body: protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), text)}
 	}
 	// The next truncations are then a whole interval away.
-	for number := range 12 {
-		deliverLogsTo(i, leader, fmt.Sprint("first", number), []record.Row{{Signal: record.Logs, Time: 1}})
+	truncateLogs := func(prefix string) {
+		for number := range 12 {
+			deliverLogsTo(i, leader, fmt.Sprint(prefix, number), []record.Row{{Signal: record.Logs, Time: 1}})
+		}
+		i.Sleep(15 * time.Second)
 	}
-	i.Sleep(15 * time.Second)
-	// The even traces have a mention and its veto, and the odd ones 10 identities, each in its own batch.
-	for trace := range traceCount {
-		ownerCount, naming := 1, "user_"+erasedValue
-		if trace%2 == 1 {
-			ownerCount, naming = 9, "user.id="+erasedValue
-		}
-		for number := range ownerCount {
-			deliverLogsTo(i, leader, fmt.Sprint("owner", trace, "-", number), []record.Row{newRow(trace, fmt.Sprint("user.id=", 51000000+100*trace+number))})
-		}
+	sendNamingRecords := func(trace int) {
 		child := newRow(trace, "child")
 		child.Name = []byte(childName)
-		deliverLogsTo(i, leader, fmt.Sprint("naming", trace), []record.Row{newRow(trace, naming)})
+		deliverLogsTo(i, leader, fmt.Sprint("naming", trace), []record.Row{newRow(trace, []string{"user_", "user.id="}[trace%2]+erasedValue)})
 		deliverLogsTo(i, leader, fmt.Sprint("child", trace), []record.Row{child})
 	}
+	truncateLogs("first")
+	endStall := stallStorage(i, holder.isSpilled)
+	// The even traces have a mention and its veto, and the odd ones 10 identities, each in its own batch.
+	for trace := range traceCount {
+		for number := range []int{1, 9}[trace%2] {
+			deliverLogsTo(i, leader, fmt.Sprint("owner", trace, "-", number), []record.Row{newRow(trace, fmt.Sprint("user.id=", 51000000+100*trace+number))})
+		}
+		if !holder.isHolderReplaced {
+			sendNamingRecords(trace)
+		}
+	}
 	startHolder := func() {}
-	if i.Sleep(300 * time.Millisecond); isHolderStopped {
-		startHolder = follower.HoldDown(simulator.StopKill)
+	if i.Sleep(300 * time.Millisecond); holder.isHolderStopped {
+		startHolder = stopHolder(i, follower, holder.isSpilled)
+		endStall()
 		i.Sleep(25 * time.Second)
+	}
+	if holder.isHolderReplaced {
+		replaceStoppedLog(i)
+		truncateLogs("second")
+		for trace := range traceCount {
+			sendNamingRecords(trace)
+		}
 	}
 	i.Sleep(2200 * time.Millisecond)
 	restorePower, removedDisks := i.RemoveDisks(storage)
@@ -216,9 +230,21 @@ func loseStorageOfProtectedTraces(i simulator.Injector, isHolderStopped bool) {
 		ends = append(ends, simulator.SetFault(collector, &collector.Faults.IsLow, true))
 	}
 	i.Sleep(8 * time.Second)
-	i.RecoverPartitions(len(storage))
+	// The repair of a replaced replica ends only after its resend.
+	if holder.isHolderReplaced {
+		for _, partition := range description.Partitions {
+			i.RetryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
+				_, err := i.RecoverPartition(ctx, c, partition.ID)
+				return err
+			})
+		}
+	} else {
+		i.RecoverPartitions(len(storage))
+	}
 	i.Sleep(20 * time.Second)
-	simulator.CombineEnds(ends)()
+	if simulator.CombineEnds(ends)(); holder.isHolderReplaced {
+		i.RecoverPartitions(len(storage))
+	}
 	waitForReceipt(i, erasureID)
 	i.Sleep(10 * time.Second)
 	requireCount(i, newEventCount(childName), traceCount)
@@ -585,10 +611,15 @@ func init() {
 		HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, Run: loseStorageOfSplitTrace, HasFixedRules: true,
 		Configure: func(c *config.Config) { configureOnePartition(c); c.Partitions, c.RegroupInterval = 2, 0 },
 	}
-	for name, isHolderStopped := range map[string]bool{"lost-storage-of-protected-traces": false, "lost-storage-of-protected-traces-of-a-stopped-log": true} {
+	for name, holder := range map[string]lostStorageCase{
+		"lost-storage-of-protected-traces":                     {},
+		"lost-storage-of-protected-traces-of-a-stopped-log":    {isHolderStopped: true},
+		"lost-storage-of-protected-traces-of-a-replaced-log":   {isHolderStopped: true, isHolderReplaced: true},
+		"lost-storage-of-protected-traces-of-a-replaced-spill": {isHolderStopped: true, isHolderReplaced: true, isSpilled: true},
+	} {
 		scenarios[name] = simulator.Scenario{
 			HasDedicatedControllers: true, HasDedicatedCollectors: true, ClientDuration: time.Second, HasFixedRules: true,
-			Run:       func(i simulator.Injector) { loseStorageOfProtectedTraces(i, isHolderStopped) },
+			Run:       func(i simulator.Injector) { loseStorageOfProtectedTraces(i, holder) },
 			Configure: func(c *config.Config) { configureOnePartition(c); c.Partitions, c.RegroupInterval = 3, 0 },
 		}
 	}

@@ -72,12 +72,13 @@ type Config struct {
 // Host runs the log replicas that the cluster map assigns to this node.
 type Host struct {
 	Config
-	env         platform.Env
-	node        *raftlog.Node
-	leaders     *leader.Node
-	spillLimits *spill.Limits
-	replicas    *replicaset.Set[*replica]
-	removals    *replicaset.RemovalTasks
+	env           platform.Env
+	node          *raftlog.Node
+	leaders       *leader.Node
+	spillLimits   *spill.Limits
+	replicas      *replicaset.Set[*replica]
+	removals      *replicaset.RemovalTasks
+	releasedLinks recovery.ReleasedLinks
 	// failedSpills belongs to the replicas that are not in replicas.
 	failedSpills failedSpills
 	failedProbes atomic.Pointer[failedProbeCounts]
@@ -254,7 +255,7 @@ func (h *Host) OpenUnstoredLinks(ctx context.Context, partition cluster.Partitio
 	return current.OpenUnstoredLinks(ctx, traceHashes)
 }
 
-// ScanKeptLinks visits the result of recovery.OverwriteRepair.ListKeptLinks for each log replica.
+// ScanKeptLinks visits the result of recovery.OverwriteRepair.ListKeptLinks for each log replica, running or discarded.
 func (h *Host) ScanKeptLinks(traces []record.TraceDigest, visit func(rows []record.Row) error) error {
 	for _, r := range h.replicas.List() {
 		rows, err := r.overwrites.ListKeptLinks(traces)
@@ -265,11 +266,12 @@ func (h *Host) ScanKeptLinks(traces []record.TraceDigest, visit func(rows []reco
 			return err
 		}
 	}
-	return nil
+	return h.releasedLinks.ScanLinks(h.Tombstones.View(), traces, visit)
 }
 
-// Acknowledge implements replicaset.Consumer. It also applies the spill quota.
+// Acknowledge implements replicaset.Consumer. It also applies the spill quota, and frees the links of discarded replicas.
 func (h *Host) Acknowledge() []cluster.Acknowledgement {
+	h.releasedLinks.RemoveExpiredLinks()
 	h.spillLimits.RefreshQuota()
 	return h.replicas.Acknowledge()
 }

@@ -18,7 +18,7 @@ func (h *Host) prepareRemoval(partition cluster.PartitionID, registration cluste
 	log := &raftlog.Log{Node: h.node, Logger: h.env.Logger.With("partition", partition, "epoch", registration.Epoch), Epoch: registration.Epoch}
 	log.Partition = partition
 	discarded := &recovery.DiscardedReplica{
-		Log: log, Directory: directory, LogDirectory: h.env.FS.PathJoin(directory, LogDirectoryName), Resender: h.Resender,
+		Log: log, Directory: directory, LogDirectory: h.env.FS.PathJoin(directory, LogDirectoryName), Resender: h.Resender, ReleasedLinks: &h.releasedLinks,
 		OpenSpill: func() (*store.Store, error) { return h.openSpillStore(partition, registration, directory) },
 	}
 	h.removals.StartTask(log.Logger, registration.Epoch, 0, discarded.ResendBatches)

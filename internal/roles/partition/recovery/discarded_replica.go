@@ -27,8 +27,10 @@ type DiscardedReplica struct {
 	Directory, LogDirectory string
 	OpenSpill               func() (*store.Store, error)
 	Resender                Resender
+	ReleasedLinks           *ReleasedLinks
 
-	storage *storageWatch
+	storage   *storageWatch
+	published publishedState
 	// waitsUnder, unless nil, is the partition for whose recoveries the files are resent. It saves their read during an outage.
 	waitsUnder *cluster.Partition
 	// These let ResendBatches continue after an error, unless the partition has had another loss than those of losses.
@@ -43,6 +45,7 @@ func (d *DiscardedReplica) ResendBatches(ctx context.Context) (err error) {
 	if d.storage == nil {
 		d.storage, d.Resender.returnedLinks = newStorageWatch(d.Log), &returnedLinks{}
 	}
+	defer d.ReleasedLinks.retainLinks(d.Log.Epoch)()
 	d.storage.observeStorage(d.Log.GetPlacement())
 	d.storage.observeShards(d.Log.Layouts.Layout().Windows)
 	recovered, leaderError := readRecoveredLog(ctx, d.Log)
@@ -81,6 +84,9 @@ func (d *DiscardedReplica) ResendBatches(ctx context.Context) (err error) {
 		slices.ContainsFunc(spilled, func(offsets cluster.OffsetRange) bool {
 			return slices.ContainsFunc(losses, func(lost cluster.OffsetRange) bool { return store.Range(lost).Overlaps(store.Range(offsets)) })
 		})
+	if hasBatches && storageError != nil || hasLostBatches {
+		d.publishLinks(ctx, recovered, slices.Concat(entries, overwritten), spill, spilled)
+	}
 	precedesRecovery := recoveryCount < partition.LogRecoveryCount || partition.LogRecoveryCount > 0 && len(overwritten) > 0
 	if precedesRecovery || hasLostBatches {
 		if leaderError != nil {
