@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
@@ -26,12 +27,20 @@ func findLogMachines(i simulator.Injector) (leader, follower *simulator.Machine)
 	return i.FindMachine(partition.Leader), i.FindMachine(partition.Log[index].Node)
 }
 
+// countConfChangesAfter returns the number of entries of changeType above index in the log of target.
+func countConfChangesAfter(i simulator.Injector, target *simulator.Machine, index uint64, changeType raftpb.ConfChangeType) (count int) {
+	for _, entry := range readPartitionLog(i, target).Entries {
+		var change raftpb.ConfChange
+		if entry.GetIndex() > index && entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, &change) == nil && change.GetType() == changeType {
+			count++
+		}
+	}
+	return count
+}
+
 // hasPromotionAfter reports whether the log of target has an entry above index that adds a voter.
 func hasPromotionAfter(i simulator.Injector, target *simulator.Machine, index uint64) bool {
-	return slices.ContainsFunc(readPartitionLog(i, target).Entries, func(entry *raftpb.Entry) bool {
-		var change raftpb.ConfChange
-		return entry.GetIndex() > index && entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, &change) == nil && change.GetType() == raftpb.ConfChangeAddNode
-	})
+	return countConfChangesAfter(i, target, index, raftpb.ConfChangeAddNode) > 0
 }
 
 // killReplacement replaces the log of a follower that is down, and kills the replacement before or after the follower's removal.
@@ -75,6 +84,47 @@ func killReplacement(i simulator.Injector, waitsForRemoval bool) {
 	series.checkResent()
 }
 
+// hasDemotionAfter reports whether the log of target has two entries above index that add a learner: the replacement, and the silent voter.
+func hasDemotionAfter(i simulator.Injector, target *simulator.Machine, index uint64) bool {
+	return countConfChangesAfter(i, target, index, raftpb.ConfChangeAddLearnerNode) >= 2
+}
+
+// loseLeaderBeforePromotion destroys the disk of the leader after the demotion of a follower that is down, and before the promotion
+// of its replacement. The follower then returns. The batches must survive, also the one that only the two voters have acknowledged.
+func loseLeaderBeforePromotion(i simulator.Injector) {
+	i.AddMachine([]cluster.Role{cluster.RoleCollector})
+	i.WaitUntilRegistered(i.ListMachines())
+	leader, follower := findLogMachines(i)
+	series, description := &batchSeries{Injector: i, entry: leader}, i.WaitUntilRepaired()
+	series.sendNewBatches(3)
+	content := readPartitionLog(i, leader)
+	lastIndex := content.Snapshot.GetMetadata().GetIndex() + uint64(len(content.Entries))
+	startFollower := follower.HoldDown(simulator.StopKill)
+	for i.Ctx.Err() == nil && !hasDemotionAfter(i, leader, lastIndex) && !hasPromotionAfter(i, leader, lastIndex) {
+		i.Sleep(10 * time.Millisecond)
+	}
+	startStorage := simulator.CutPower(i.ListMachinesWithRole(cluster.RoleStorage))
+	series.sendNewBatches(1)
+	targets := []*simulator.Machine{leader}
+	startLeader, removedDisks := i.RemoveDisks(targets)
+	startFollower()
+	startLeader()
+	startStorage()
+	i.AttestDisks(description, targets, removedDisks)
+	i.Sleep(20 * time.Second)
+	i.RetryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
+		_, err := c.RecoverPartition(ctx, 0)
+		if err == nil {
+			reportViolation(i, "partition 0 was recovered after the loss of one disk, expected a 409")
+		} else if !client.HasStatus(err, http.StatusConflict) {
+			return err
+		}
+		return nil
+	})
+	i.WaitUntilRepaired()
+	series.checkResent()
+}
+
 // restartFollowerWithinItsReserve starts a follower that needs a snapshot, while its free space is below the reserve.
 func restartFollowerWithinItsReserve(i simulator.Injector) {
 	leader, follower := findLogMachines(i)
@@ -103,6 +153,10 @@ func init() {
 			Configure: configure, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: func(i simulator.Injector) { killReplacement(i, waitsForRemoval) },
 		}
 	}
+	scenarios["disk-lost-before-a-promotion"] = simulator.Scenario{
+		Configure: configure, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: loseLeaderBeforePromotion,
+	}
+	knownIssues["disk-lost-before-a-promotion"] = "a log has two voters between a demotion and the promotion of the replacement"
 	scenarios["snapshot-within-the-reserve"] = simulator.Scenario{
 		Configure: configureOnePartition, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: restartFollowerWithinItsReserve,
 	}
