@@ -275,7 +275,7 @@ func (r *replica) chooseConfChange(members []uint64) *raftpb.ConfChange {
 			return newConfChange(raftpb.ConfChangeRemoveNode, id)
 		}
 		if slices.Contains(caughtUp, id) {
-			return newConfChange(raftpb.ConfChangeAddNode, id)
+			return cmp.Or(r.chooseReplacedVoter(members, caughtUp), newConfChange(raftpb.ConfChangeAddNode, id))
 		}
 	}
 	// A voter that lags is removed before one that has caught up.
@@ -285,7 +285,7 @@ func (r *replica) chooseConfChange(members []uint64) *raftpb.ConfChange {
 			change = newConfChange(raftpb.ConfChangeRemoveNode, id)
 		}
 	}
-	return cmp.Or(change, r.chooseReplacedVoter(members, caughtUp))
+	return change
 }
 
 // chooseReplacedVoter returns the change that must precede the promotion of a learner that has caught up, or nil.
@@ -294,11 +294,11 @@ func (r *replica) chooseReplacedVoter(members, caughtUp []uint64) *raftpb.ConfCh
 	voters := r.getConfiguration().GetVoters()
 	index := slices.IndexFunc(voters, func(id uint64) bool { return !r.isActive(id) && r.canRemoveVoter(id, len(members), caughtUp) })
 	switch {
-	case index < 0 || len(voters)%2 == 1:
+	case index < 0 || len(voters)%2 == 0:
 		return nil
 	case !slices.Contains(members, voters[index]):
 		return newConfChange(raftpb.ConfChangeRemoveNode, voters[index])
-	case len(members) == len(voters):
+	case len(members) == len(voters)+1:
 		return newConfChange(raftpb.ConfChangeAddLearnerNode, voters[index]) // It is promoted again if it returns.
 	}
 	return nil
