@@ -89,27 +89,45 @@ func hasDemotionAfter(i simulator.Injector, target *simulator.Machine, index uin
 	return countConfChangesAfter(i, target, index, raftpb.ConfChangeAddLearnerNode) >= 2
 }
 
-// loseLeaderBeforePromotion destroys the disk of the leader after the demotion of a follower that is down, and before the promotion
-// of its replacement. The follower then returns. The batches must survive, also the one that only the two voters have acknowledged.
-func loseLeaderBeforePromotion(i simulator.Injector) {
-	i.AddMachine([]cluster.Role{cluster.RoleCollector})
-	i.WaitUntilRegistered(i.ListMachines())
+// stopLeaderAfterDemotion kills a follower, sends a batch after its demotion while storage is down, and cuts the power of the leader.
+// isPromoted is set if the promotion of the replacement has reached a log by then. startAll starts the stopped machines.
+func stopLeaderAfterDemotion(i simulator.Injector, series *batchSeries) (isPromoted bool, startAll func()) {
 	leader, follower := findLogMachines(i)
-	series, description := &batchSeries{Injector: i, entry: leader}, i.WaitUntilRepaired()
+	series.entry = leader
 	series.sendNewBatches(3)
 	content := readPartitionLog(i, leader)
 	lastIndex := content.Snapshot.GetMetadata().GetIndex() + uint64(len(content.Entries))
+	others := removeMachine(removeMachine(i.ListMachinesWithRole(cluster.RoleCollector), leader), follower)
 	startFollower := follower.HoldDown(simulator.StopKill)
 	for i.Ctx.Err() == nil && !hasDemotionAfter(i, leader, lastIndex) && !hasPromotionAfter(i, leader, lastIndex) {
 		i.Sleep(10 * time.Millisecond)
 	}
 	startStorage := simulator.CutPower(i.ListMachinesWithRole(cluster.RoleStorage))
 	series.sendNewBatches(1)
-	targets := []*simulator.Machine{leader}
+	startLeader := leader.HoldDown(simulator.StopPowerLoss)
+	i.Sleep(time.Second)
+	isPromoted = slices.ContainsFunc(others, func(other *simulator.Machine) bool { return hasPromotionAfter(i, other, lastIndex) })
+	return isPromoted, simulator.CombineEnds([]func(){startFollower, startLeader, startStorage})
+}
+
+// loseLeaderBeforePromotion destroys the disk of the leader after the demotion of a follower that is down, and before the promotion
+// of its replacement. The follower then returns. The batches must survive, also the one that only the two voters have acknowledged.
+func loseLeaderBeforePromotion(i simulator.Injector) {
+	// In about 1 of 15 attempts the promotion precedes the response to the batch.
+	const maxAttemptCount = 6
+	i.AddMachine([]cluster.Role{cluster.RoleCollector})
+	i.WaitUntilRegistered(i.ListMachines())
+	series, description := &batchSeries{Injector: i}, i.WaitUntilRepaired()
+	isPromoted, startAll := stopLeaderAfterDemotion(i, series)
+	for attemptCount := 1; isPromoted && attemptCount < maxAttemptCount; attemptCount++ {
+		startAll()
+		i.Sleep(20 * time.Second)
+		isPromoted, startAll = stopLeaderAfterDemotion(i, series)
+	}
+	targets := []*simulator.Machine{series.entry}
 	startLeader, removedDisks := i.RemoveDisks(targets)
-	startFollower()
+	startAll()
 	startLeader()
-	startStorage()
 	i.AttestDisks(description, targets, removedDisks)
 	i.Sleep(20 * time.Second)
 	i.RetryUntilSuccess("the recovery", func(ctx context.Context, c *client.Client) error {
