@@ -12,4 +12,4 @@
 
 **Test.** `replacement-log-killed-at-its-promotion` now requires the batch, and failed in 2 of 2 seeds before. `lost-seed` needs four voters, and now gets them from a drain.
 
-**Cost.** One more configuration entry for each replacement of a silent replica.
+**Cost.** One more configuration entry for each replacement of a silent replica. Between the two entries the log has two voters, so [the loss of one disk then needs `recover`](disk-lost-before-a-promotion.md).
