@@ -27,8 +27,10 @@ const (
 type Clock struct {
 	mutex  sync.Mutex
 	uptime time.Duration
-	// confirmedAt is the monotonic time at which uptime last rose.
+	// confirmedAt is a monotonic time at which the cluster had reached uptime.
 	confirmedAt time.Time
+	// responseDelay is the estimated age of uptime at confirmedAt. Only arrivals include it.
+	responseDelay time.Duration
 }
 
 // New returns a Clock that continues from a stored uptime.
@@ -41,12 +43,14 @@ func (c *Clock) GetUptime() time.Duration {
 	return c.uptime
 }
 
-// ConfirmUptime raises the uptime to that of the controller leader.
-func (c *Clock) ConfirmUptime(uptime time.Duration) {
+// ConfirmUptime raises the uptime to that of the controller leader, which has read it between sentAt and
+// receivedAt. Arrivals move only as far as that interval requires, so a late response makes no record look older.
+func (c *Clock) ConfirmUptime(uptime time.Duration, sentAt, receivedAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if uptime > c.uptime {
-		c.uptime, c.confirmedAt = uptime, time.Now()
+		c.responseDelay = min(max(c.extrapolateLocked(receivedAt)-uptime, 0), receivedAt.Sub(sentAt))
+		c.uptime, c.confirmedAt = uptime, receivedAt
 	}
 }
 
@@ -57,6 +61,7 @@ func (c *Clock) AdvanceUptime(reported time.Duration) time.Duration {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.uptime, c.confirmedAt = max(c.uptime+min(now.Sub(c.confirmedAt), maxStep), reported), now
+	c.responseDelay = 0
 	return c.uptime
 }
 
@@ -64,7 +69,12 @@ func (c *Clock) AdvanceUptime(reported time.Duration) time.Duration {
 func (c *Clock) Now() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return time.Unix(0, 0).Add(c.uptime + time.Since(c.confirmedAt) + arrivalMargin)
+	return time.Unix(0, 0).Add(c.extrapolateLocked(time.Now()) + arrivalMargin)
+}
+
+// extrapolateLocked returns the estimated uptime at the monotonic time instant.
+func (c *Clock) extrapolateLocked(instant time.Time) time.Duration {
+	return c.uptime + c.responseDelay + instant.Sub(c.confirmedAt)
 }
 
 // GetExpiryTime returns a time that has certainly passed.

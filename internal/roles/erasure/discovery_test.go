@@ -272,7 +272,7 @@ func TestLateLinkIsOverdueUntilAcknowledgedAndThenExpires(t *testing.T) {
 			t.Fatalf("after a minute n1 has %d link tombstones and the status is %+v, expected 1 that is not overdue", actual, description)
 		}
 		leader := c.nodes[c.findLeaderIndex()]
-		leader.clock.ConfirmUptime(2*time.Hour + time.Second)
+		leader.clock.ConfirmUptime(2*time.Hour+time.Second, time.Now(), time.Now())
 		time.Sleep(30 * time.Second)
 		if !c.describeLedger().LateLinksOverdue || leader.readGauge("tombline_erasure_late_link_age_seconds") < 7200 || c.nodes[0].countLinks() != 1 {
 			t.Fatalf("status = %+v, expected an overdue link whose tombstone has not expired", c.describeLedger())

@@ -61,7 +61,7 @@ func (a *Agent) Run(ctx context.Context, collect func() cluster.Report) error {
 		}
 		a.selectStandbyController(failureCount)
 		if isConnected {
-			if err := a.applyHeartbeatResponse(response); err != nil {
+			if err := a.applyHeartbeatResponse(response, start); err != nil {
 				return err
 			}
 		} else if status.Is(err, status.Unavailable) && peerDelta.Version > a.Map().Version {
@@ -189,7 +189,9 @@ func (a *Agent) buildHeartbeat(report *cluster.Report) *controller.HeartbeatRequ
 	}
 }
 
-func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) error {
+// applyHeartbeatResponse applies the response to a heartbeat that was sent at or after sentAt.
+func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse, sentAt time.Time) error {
+	receivedAt := time.Now() // Storing the map can take seconds.
 	if err := a.applyVerdict(response.Verdict); err != nil {
 		return err
 	}
@@ -212,7 +214,7 @@ func (a *Agent) applyHeartbeatResponse(response *controller.HeartbeatResponse) e
 		return err
 	}
 	// Records expire by the uptime, so the map with a longer retention comes first.
-	a.identity.Clock().ConfirmUptime(response.Uptime)
+	a.identity.Clock().ConfirmUptime(response.Uptime, sentAt, receivedAt)
 	return nil
 }
 

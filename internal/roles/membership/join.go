@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/base/platform"
@@ -74,7 +75,8 @@ func (a *Agent) fetchMap(ctx context.Context) error {
 			return err
 		}
 		if !response.IsDeferred {
-			return a.applyHeartbeatResponse(response)
+			// The start of the call can precede a whole outage, which must not count as a delay of the response.
+			return a.applyHeartbeatResponse(response, time.Now())
 		}
 		delay := max(unplacedHeartbeatInterval, a.client.GetSharedInterval(controller.MaxHeartbeatRate))
 		if err := platform.Sleep(ctx, platform.AddJitter(delay)); err != nil {

@@ -283,7 +283,7 @@ func (c *testCluster) cutPartition(ctx context.Context, id cluster.PartitionID, 
 
 func (c *testCluster) advanceTime(duration time.Duration) {
 	time.Sleep(duration)
-	c.clock.ConfirmUptime(time.Duration(c.clock.Now().UnixNano()) - time.Second)
+	c.clock.ConfirmUptime(time.Duration(c.clock.Now().UnixNano())-time.Second, time.Now(), time.Now())
 }
 
 // compact regroups everything, and returns the number of attempts that have failed.
