@@ -111,6 +111,18 @@ func (n *testNode) requireReleased() {
 	}
 }
 
+// waitForPrepareTimeout returns once each attempt of n is older than prepareTimeout. A step
+// that first waits for an unreachable source prepares the other nodes over 5 s after its start.
+func (n *testNode) waitForPrepareTimeout() {
+	var remaining time.Duration
+	n.host.mutex.Lock()
+	for _, a := range n.host.attempts {
+		remaining = max(remaining, prepareTimeout+time.Millisecond-time.Since(a.startedAt))
+	}
+	n.host.mutex.Unlock()
+	n.owner.advanceTime(remaining)
+}
+
 func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 	// A round survives most single faults, so the later seeds cut two nodes off, which must fail it.
 	const singleFaultSeedCount = 72
@@ -153,6 +165,7 @@ func TestAttemptSurvivesAFaultAtAnyStep(t *testing.T) {
 			}
 			c.advanceTime(2*prepareTimeout - time.Since(startedAt))
 			for _, n := range c.nodes {
+				n.waitForPrepareTimeout()
 				n.requireReleased()
 			}
 			faultyNode.machine.Resume()
