@@ -18,7 +18,7 @@ The first guess, that the loss had taken an identity of an earlier batch, was wr
 
 **Fix.** Before a group is replicated or written, the queue reads the link rows of its traces in its own store; a build reads those of its builder. Each link gets their shared markers, and a late marker for a vetoing identity. Every release reads that marker as a veto and withdraws it with its identity, so it needs no cluster version.
 
-**Cost.** One lookup by trace for each group in a spill, and after a rule change in a storage replica. A build that removes a naming record passes over its link rows once. Not measured under load.
+**Cost.** One lookup by trace for each group in a spill, and after a rule change in a storage replica, where it has since become [unconditional](diverged-storage-derives-a-link-without-its-veto.md). A build that removes a naming record passes over its link rows once. Not measured under load.
 
 **Limit.** An identity that is in no link row of that store still goes with its batch: one under an alias that was added later, or one of another partition.
 

@@ -26,11 +26,15 @@ const mentionBody = "charged user_48213007"
 
 // sendLinkedRecordWith sends one batch with the linked record and a record for each of bodies.
 func sendLinkedRecordWith(i simulator.Injector, bodies ...string) {
+	deliverLogs(i, makeLinkedRowsWith(bodies...))
+}
+
+func makeLinkedRowsWith(bodies ...string) []record.Row {
 	rows := []record.Row{makeJobRow(uint64(linkedRecordTime.UnixNano()), "summary")}
 	for _, body := range bodies {
 		rows = append(rows, makeJobRow(1, body))
 	}
-	deliverLogs(i, rows)
+	return rows
 }
 
 // waitForLinkExpiry returns once the rows that were sent before the call are regrouped, and their link rows have expired.

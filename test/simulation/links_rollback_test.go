@@ -185,7 +185,41 @@ func countDropsAcrossRollback(i simulator.Injector, copyAge time.Duration) {
 	})
 }
 
+// eraseBeforeResendOfStorage erases mentionedSubject while only a storage replica of the lost history has the batch with bodies.
+// No search reads the link rows of that replica, so its derived link alone decides the trace.
+func eraseBeforeResendOfStorage(i simulator.Injector, expectedCount int64, bodies ...string) {
+	i.Sleep(8 * time.Second)
+	storage, collectors := i.ListMachinesWithRole(cluster.RoleStorage), i.ListMachinesWithRole(cluster.RoleCollector)
+	leader := i.FindMachine(i.WaitUntilRepaired().Partitions[0].Leader)
+	startCurrent, startControllers := storage[1].HoldDown(simulator.StopKill), simulator.CutPower(i.ListMachinesWithRole(cluster.RoleController))
+	var startDiverged func()
+	startLeader := rollBackUnnoticed(i, leader, func() {
+		deliverLogsTo(i, leader, "", makeLinkedRowsWith(bodies...))
+		i.Sleep(24 * time.Second)
+		startDiverged = storage[0].HoldDown(simulator.StopKill)
+	})
+	startControllers()
+	startCurrent()
+	i.Sleep(12 * time.Second)
+	erasureID := simulator.RuleChange{Injector: i}.FileErasure(mentionedSubject)
+	i.Sleep(5 * time.Second)
+	reconnect := blockLinks(i, storage[:1], collectors)
+	startDiverged()
+	i.Sleep(15 * time.Second)
+	reconnect()
+	startLeader()
+	waitForReceipt(i, erasureID)
+	i.Sleep(simulator.MaxResendDuration)
+	requireCount(i, linkedCount, expectedCount)
+}
+
 func init() {
+	for name, run := range map[string]func(simulator.Injector){
+		"veto-in-diverged-storage":         func(i simulator.Injector) { eraseBeforeResendOfStorage(i, 1, "user.id=70000001", mentionBody) },
+		"lone-mention-in-diverged-storage": func(i simulator.Injector) { eraseBeforeResendOfStorage(i, 0, mentionBody) },
+	} {
+		addLostStorageScenario(name, run)
+	}
 	scenarios["retry-during-a-lost-erasure"] = simulator.Scenario{Configure: configureOnePartition, HasDedicatedControllers: true, HasDedicatedCollectors: true, Run: retryDuringLostErasure}
 	// These follow the workload, whose reads would make the nodes fetch the ledger entry.
 	for name, finish := range map[string]func(simulator.Injector){

@@ -7,9 +7,10 @@ import (
 	"github.com/torvik/tombline/internal/records/record"
 )
 
-// A derived link can outlive the link rows of its store, as when both storage replicas of a partition are lost. Without
-// them, a vetoed mention or a rider of a job would erase its trace. So it carries what those rows have against that: their
-// Shared markers, and a Late marker for each identity that vetoes a mention. That names nobody, and is withdrawn with its identity.
+// A derived link can outlive the link rows of its store, as when both storage replicas of a partition are lost, and no
+// search reads those of a diverged replica. Without them, a vetoed mention or a rider of a job would erase its trace.
+// So it carries what those rows have against that: their Shared markers, and a Late marker for each identity that vetoes a mention.
+// That names nobody, and is withdrawn with its identity.
 
 // MayProtectTrace reports whether a link row with owners can add a marker to a derived link of its own batch.
 func MayProtectTrace(groups link.KeyGroups, owners []record.Owner) bool {
@@ -34,11 +35,6 @@ func addProtectingMarkers(groups link.KeyGroups, named, stored []record.Owner) [
 
 // addStoredProtection returns links with the markers for the link rows that QueueConfig.ScanLinkRows can read. It does not modify links.
 func (q *Queue) addStoredProtection(links []derivedLink) []derivedLink {
-	view := q.config.Committer.Tombstones.View()
-	// Those links are not replicated, so they share the disk of their link rows.
-	if view.Stamp().Rules == 0 && !q.config.IsSpill {
-		return links
-	}
 	var traces []record.TraceDigest
 	indexesByTrace := map[record.TraceDigest][]int{}
 	for index, derived := range links {
@@ -53,7 +49,7 @@ func (q *Queue) addStoredProtection(links []derivedLink) []derivedLink {
 		return links
 	}
 	slices.SortFunc(traces, compareHashes)
-	links, groups := slices.Clone(links), view.Matcher().KeyGroups()
+	links, groups := slices.Clone(links), q.config.Committer.Tombstones.View().Matcher().KeyGroups()
 	// A derived link is the substitute of an unreadable link row, so it must not wait for one.
 	_ = q.config.ScanLinkRows(traces, func(row *record.Row) {
 		for _, index := range indexesByTrace[row.TraceID] {
