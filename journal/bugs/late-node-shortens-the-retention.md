@@ -8,6 +8,6 @@
 
 **Fix.** The leader [commits the jump](../decisions/uptime-jumps.md) first. It extends the retention, the horizon of link rows and the delay of a rule change by its length, and schedules the final lookups of downloads again. It needs cluster version 3.
 
-**Cost.** After such a jump of length S, records stay up to S longer, for 1.1 retentions. A rule change within 1.1 horizons after it gives a `linked_since` that is up to S too late meanwhile.
+**Cost.** After such a jump of length S, records stay up to S longer, for 1.1 times the sum of the retention and the horizon. A rule change within 1.1 horizons after it gives a `linked_since` that is up to S too late meanwhile.
 
 **Tests.** The scenarios `record-through-an-uptime-jump`, `link-through-an-uptime-jump`, `download-through-an-uptime-jump` and `rule-change-before-an-uptime-jump`. Each failed without its part of the fix.

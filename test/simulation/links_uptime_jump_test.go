@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torvik/tombline/client"
+	"github.com/torvik/tombline/internal/assembly/config"
 	"github.com/torvik/tombline/internal/base/cluster"
 	"github.com/torvik/tombline/internal/testsupport/simdisk"
 	"github.com/torvik/tombline/internal/testsupport/simulator"
@@ -90,6 +91,20 @@ func keepLinkThroughUptimeJump(i simulator.Injector) {
 	requireCount(i, newLinkedCount(), 0)
 }
 
+// keepLinkRowAfterUptimeJump erases a record that no round has taken, over 1.1 retentions after a jump that followed its link row.
+func keepLinkRowAfterUptimeJump(i simulator.Injector) {
+	start := addNodeWithLaterUptime(i)
+	sendNamingRecord(i)
+	namedAt := time.Now()
+	start()
+	i.Sleep(time.Until(namedAt.Add(i.Config.LinkHorizon - 5*time.Second)))
+	sendLinkedRecord(i)
+	i.Sleep(i.Config.Retention - 20*time.Second)
+	requireCount(i, newLinkedCount(), 1)
+	eraseAndWait(i, linkedSubject)
+	requireCount(i, newLinkedCount(), 0)
+}
+
 func linkDownloadThroughUptimeJump(i simulator.Injector) {
 	start := addNodeWithLaterUptime(i)
 	sendLinkedRecord(i)
@@ -133,6 +148,10 @@ func init() {
 	baseline := newRetentionScenario(time.Minute, expireRecordAtUptimeJump)
 	baseline.StartsAtBaseline = true
 	scenarios["uptime-jump-below-cluster-version-3"] = baseline
+	withoutRounds := newRetentionScenario(2*time.Minute, keepLinkRowAfterUptimeJump)
+	configure := withoutRounds.Configure
+	withoutRounds.Configure = func(c *config.Config) { configure(c); c.RegroupInterval = 0 }
+	scenarios["link-row-after-an-uptime-jump"] = withoutRounds
 	scenarios["download-through-an-uptime-jump"] = newRetentionScenario(time.Minute, linkDownloadThroughUptimeJump)
 	scenarios["rule-change-before-an-uptime-jump"] = newRetentionScenario(time.Minute, changeRulesBeforeUptimeJump)
 	scenarios["link-tombstone-through-an-uptime-jump"] = newRetentionScenario(time.Minute, replayAfterOutdatedAdoption)

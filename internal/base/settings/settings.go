@@ -122,7 +122,7 @@ func (c Committed) GetRetention(uptime time.Duration) time.Duration {
 	retention := Unlimited
 	if c.IsFinal {
 		retention = min(c.Retention, Unlimited)
-		retention = min(retention+c.UptimeJumps.LastAfterIngest.getExtension(uptime, retention), Unlimited)
+		retention = min(retention+c.UptimeJumps.LastAfterIngest.getExtension(uptime, c.getLinkedLifetime()), Unlimited)
 	}
 	if c.ExpiredThrough > 0 && uptime > c.ExpiredThrough {
 		return min(retention, uptime-c.ExpiredThrough)

@@ -37,12 +37,19 @@ type UptimeJumps struct {
 	LastAfterIngest UptimeJump `json:"last_after_ingest,omitzero"`
 }
 
+// getLinkedLifetime returns the time from the arrival of a link row to the expiry of the last record that it links.
+// Link rows expire by the retention, so its extension must last that long.
+func (c Committed) getLinkedLifetime() time.Duration {
+	retention := min(c.Retention, Unlimited)
+	return min(retention+min(c.GetLinkHorizon(), retention), Unlimited)
+}
+
 // AddUptimeJump returns UptimeJumps after a jump from the uptime previous to next, which the map with mapVersion commits.
 func (c Committed) AddUptimeJump(previous, next time.Duration, followsIngest bool, mapVersion uint64) UptimeJumps {
 	jumps := c.UptimeJumps
 	jumps.MapVersion, jumps.Last = mapVersion, UptimeJump{Uptime: next, Length: next - previous + jumps.Last.getExtension(previous, c.GetLinkHorizon())}
 	if followsIngest {
-		lifetime := min(max(c.Retention, c.GetLinkHorizon()), Unlimited)
+		lifetime := max(c.getLinkedLifetime(), c.GetLinkHorizon())
 		jumps.LastAfterIngest = UptimeJump{Uptime: next, Length: next - previous + jumps.LastAfterIngest.getExtension(previous, lifetime)}
 	}
 	return jumps
