@@ -17,6 +17,7 @@ The retention is extended only if records may have arrived under the outdated up
 
 **Wrong guesses.**
 - The jump first seemed an ordinary change of the settings. That raises their version above those of the lost controllers, whose longer retention would then not be adopted. So jumps have their own version, and an adoption keeps them.
+- The retention was first extended for [1.1 retentions](../bugs/link-row-expires-with-the-extension.md), and each recovery [forgot the ingest](../bugs/second-recovery-forgets-the-ingest.md) since the one before.
 - The first scenario for link tombstones passed without the fix, because a heartbeat overtook the offer. It now starts one storage node first.
 - The knowledge of ingest was first only in the memory of the leader, or inferred from a round since the recovery. One of 100 runs of the scenarios failed: the late node revealed a rollback, which restarted the leader before the jump.
 
@@ -24,4 +25,5 @@ The retention is extended only if records may have arrived under the outdated up
 - Below cluster version 3, nothing is committed, and a jump has its old effect.
 - A jump of up to 5 s is not committed.
 - If all other nodes were rolled back unnoticed, and the node that reveals it reports to a new leader before any partition leader does, only link tombstones are extended.
+- A round that first takes a record over 1.1 horizons after the jump links it by the plain horizon, so it can miss a link row from before the jump.
 - A collector that is cut off across the jump keeps stamping with the outdated uptime. The extra tenth covers only that much of its isolation.

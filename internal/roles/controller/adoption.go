@@ -28,6 +28,7 @@ type adoption struct {
 	// UnknownEpochs holds the epochs that lost controllers may have issued after that map.
 	UnknownEpochs []epochRange `json:"unknown_epochs"`
 	// HasIngested is set once a partition has had a leader under the uptime of the recovered or rolled-back controllers.
+	// A later recovery keeps it, because a node with the uptime from before the first one may still start.
 	HasIngested bool `json:"has_ingested,omitzero" gate:"a jump of the uptime"`
 }
 

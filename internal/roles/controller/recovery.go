@@ -42,7 +42,7 @@ func (s *Service) skipLostNumbers(last uint64) uint64 {
 func (s *Service) prepareRecovery(d *mapBuilder, seenMapVersion uint64, caller string) {
 	unused := s.skipLostNumbers(max(d.Header.MapVersion, seenMapVersion, uint64(d.Header.NextEpoch)))
 	adoption := &d.Header.Adoption
-	adoption.MustSkipLayoutNumbers, adoption.HasIngested = true, false
+	adoption.MustSkipLayoutNumbers = true
 	if !adoption.IsOpen {
 		adoption.IsOpen, adoption.MapVersion, adoption.PartitionCount = true, d.Header.MapVersion, len(d.base.clusterMap.Partitions)
 	}

@@ -41,5 +41,5 @@ func TestNewLeaderKnowsOfIngestSinceTheRecovery(t *testing.T) {
 	check(l.recordIngest, false)
 	heard.leaders[0] = leaderHint{node: 1}
 	check(l.recordIngest, true)
-	check(func(d *mapBuilder) { (&Service{env: platform.NewSystemEnv()}).prepareRecovery(d, 0, "test") }, false)
+	check(func(d *mapBuilder) { (&Service{env: platform.NewSystemEnv()}).prepareRecovery(d, 0, "test") }, true)
 }
