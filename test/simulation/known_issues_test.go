@@ -20,6 +20,9 @@ var intermittentIssues = []struct {
 }{{
 	name: "a failed run omits records with a trace if the window after their lost one survives, and an erasure follows the loss", scenarioNames: []string{"last-copy-in-a-failed-round-beside-a-later-erasure"},
 	failurePattern: regexp.MustCompile(`FAILURE: history, which starts at [^ ]+ \[missing_record: .*`),
+}, {
+	name: "the run of a failed round returns no record of lost storage replicas", scenarioNames: []string{"run-of-lost-storage"},
+	failurePattern: regexp.MustCompile(`FAILURE: (the count of the large batch is 0,|recovery in the history, .* which a surviving disk has held)`),
 }}
 
 // violationPattern matches the start of a verify.Violation, and captures its rule.

@@ -172,6 +172,16 @@ func retryVetoedMention(i simulator.Injector, prepare func()) {
 	requireCount(i, linkedCount, 1)
 }
 
+// auditOtherIdentifier requires that the digest of an identifier that the erasure does not name has expired with its link row.
+func auditOtherIdentifier(i simulator.Injector) {
+	email := inspect.Subject{Key: "user.email", Value: "ada@example.com"}
+	sendLinkedRecordWith(i, "user.id=70000001 user.email="+email.Value, mentionBody)
+	waitForLinkExpiry(i)
+	eraseAndWait(i, inspect.Subject{Key: "user.id", Value: "70000001"})
+	i.RecordErasureRequest(email.Value)
+	i.AuditCompletion(email)
+}
+
 func retryVetoedMentionAfterARaisedHorizon(i simulator.Injector) {
 	retryVetoedMention(i, func() {
 		i.RetryUntilSuccess("the change of the settings", func(ctx context.Context, c *client.Client) error {
@@ -314,6 +324,7 @@ func init() {
 	addScenario("kept-trace-of-a-dropped-service", countKeptTrace(sendJobOfADroppedService))
 	addScenario("retried-mention-after-a-raised-horizon", retryVetoedMentionAfterARaisedHorizon)
 	addScenario("retried-mention-beside-an-export", retryVetoedMentionBesideAnExport)
+	addScenario("other-identifier-beside-a-vetoed-mention", auditOtherIdentifier)
 	expiringRiders := newRetentionScenario(time.Minute, eraseOwnerAfterItsRidersExpire)
 	configureRetention := expiringRiders.Configure
 	expiringRiders.Configure = func(c *config.Config) {

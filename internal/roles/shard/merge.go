@@ -10,7 +10,6 @@ import (
 	"github.com/torvik/tombline/internal/base/layout"
 	"github.com/torvik/tombline/internal/records/link"
 	"github.com/torvik/tombline/internal/records/record"
-	"github.com/torvik/tombline/internal/records/subject"
 	"github.com/torvik/tombline/internal/stores/store"
 )
 
@@ -150,13 +149,7 @@ func isMergeOf(offered store.SegmentInfo, local []store.SegmentInfo) bool {
 // mergeLocally runs a jobMerge or a jobFilter.
 func (h *Host) mergeLocally(ctx context.Context, held *localShard, started job) error {
 	if started.kind == jobFilter {
-		// A later rule can withdraw the veto of a mention whose record is gone. The
-		// matcher version follows the upgrade of all holders, so that they keep the same rows.
-		matcher := h.config.Tombstones.View().Matcher()
-		retainsVetoedMentions := matcher.GetVersion() >= subject.TraceMatcherVersion
-		return held.chain.Filter(ctx, started.inputs, func(row *record.Row) bool {
-			return link.IsRetained(row.Owners) || retainsVetoedMentions && matcher.KeyGroups().HasContestedMention(row.Owners)
-		})
+		return held.chain.Filter(ctx, started.inputs, func(row *record.Row) bool { return link.IsRetained(row.Owners) })
 	}
 	segments, _ := held.chain.ListSegments()
 	inputs := slices.DeleteFunc(segments, func(member store.SegmentInfo) bool { return !member.Offsets.Overlaps(started.inputs) })
