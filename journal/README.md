@@ -41,6 +41,7 @@ A problem, the options with their numbers, and the choice.
 - [The erasure package is split by job](decisions/erasure-package-split.md)
 - [Erasures and sweeps among 100 storage nodes](decisions/erasure-time-at-scale.md)
 - [Erasures wait for space at their source](decisions/erasures-wait-for-space.md)
+- [Each part of a divided trace carries its evidence](decisions/evidence-of-a-divided-trace.md)
 - [Erasing an exemplar without its data point](decisions/exemplar-erasure.md)
 - [Export parts](decisions/export-parts.md)
 - [Speed of exports](decisions/export-speed.md)
@@ -150,6 +151,7 @@ A problem, the options with their numbers, and the choice.
 - [The trace of a record](decisions/trace-of-a-record.md)
 - [Types for offsets, sequences and Raft indexes](decisions/typed-positions.md)
 - [Losses that no recovery can repair](decisions/undecidable-losses.md)
+- [A jump of the uptime counts as an outage](decisions/uptime-jumps.md)
 - [Value patterns](decisions/value-pattern.md)
 - [Reading a value near its key](decisions/values-near-keys.md)
 - [A placeholder or an expression kept a linked record](decisions/values-that-identify-nobody.md)
@@ -225,10 +227,12 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An added erasure was missing from lists, drops and its receipt](bugs/added-erasure-sequences.md)
 - [`recover` did not report a newly added partition that was lost](bugs/added-partition-unknown-to-survivors.md)
 - [The receipt of an added erasure omitted a download of its rider](bugs/added-receipt-omits-download.md)
+- [An adopted link tombstone stopped the expiry of all others for 13 hours](bugs/adopted-link-tombstones-outlive-the-horizon.md)
 - [Adopted tombstones counted as saved in a backup](bugs/adopted-tombstones-look-saved.md)
 - [A node could never join recovered controllers after a raise of the link horizon](bugs/adoption-without-a-cluster-version.md)
 - [A count had a provisional row that a new alias selected](bugs/alias-after-the-probe-of-a-count.md)
 - [Large answers were built whole, outside the memory budget](bugs/answers-outside-the-memory-budget.md)
+- [The test of faults in a round checked a node before its timeout](bugs/attempt-test-precedes-the-prepare-timeout.md)
 - [A restore forgot a stolen disk](bugs/attestation-missing-from-backup.md)
 - [The simulation's audit read a record that a damaged JSON part never held](bugs/audit-misreads-damaged-json-part.md)
 - [A downloaded backup left no audit event](bugs/backup-download-audit.md)
@@ -279,7 +283,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Decorated values were filed and erased nobody](bugs/decorated-values-erase-nobody.md)
 - [A deferred link hid a late link](bugs/deferred-link-settles-a-late-link.md)
 - [The demo did not expect linked records to go](bugs/demo-counts-linked-records.md)
-- [Deposits still fill a disk that is already critical](bugs/deposits-fill-a-critical-disk.md)
+- [Deposits filled a disk that was already critical](bugs/deposits-fill-a-critical-disk.md)
 - [A derived link outlived its veto, and erased another person's trace](bugs/derived-link-outlives-its-veto.md)
 - [Sort orders, line numbers and service principals kept linked records](bugs/descriptions-keep-linked-records.md)
 - [Running out of file descriptors](bugs/descriptor-exhaustion.md)
@@ -289,6 +293,8 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Discovery could read the link rows of a lost history](bugs/discovery-in-a-lost-history.md)
 - [Linked records stayed where copies differed](bugs/discovery-reads-one-copy.md)
 - [A disk that filled early had no retention reserve](bugs/disk-fills-before-its-reserve.md)
+- [The loss of one disk just before a promotion needs `recover`](bugs/disk-lost-before-a-promotion.md)
+- [A diverged storage replica erased the trace of another rider](bugs/diverged-storage-derives-a-link-without-its-veto.md)
 - [The newest batch of a diverged log could get another position](bugs/diverged-tail-gets-a-new-position.md)
 - [An ID after a dotted operator survived](bugs/dotted-operator.md)
 - [A download gave up at once while the holder was paused](bugs/download-beside-a-paused-holder.md)
@@ -346,11 +352,13 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An export serves linked records whose evidence expired before its lookup](bugs/export-outlasts-its-evidence.md)
 - [An export outlived the links of its rows](bugs/export-outlives-its-links.md)
 - [An export replaced the only copy of a revocation](bugs/export-overwrites-revocations.md)
+- [An export raised the count of kept traces](bugs/export-raises-the-count-of-kept-traces.md)
 - [An export copied a large resource for each row](bugs/export-repeats-large-resource.md)
 - [An export lost a row with an affixed ID that queries keep](bugs/export-withdraws-an-affixed-id.md)
 - [Eight exports beside ingest took a node past 1 GiB](bugs/exports-beside-ingest-exceed-memory.md)
 - [A node whose database fails to open can panic](bugs/failed-open-panics.md)
 - [`recover` did not use the run of a failed round once every row shard was lost](bugs/failed-run-after-the-loss-of-all-shards.md)
+- [A failed run omitted too much, and too little, after a loss of links](bugs/failed-run-and-lost-links.md)
 - [Two failing batches blocked a sender's partition, and a slow link its buffer](bugs/failing-batches-block-a-sender.md)
 - [The faults of `slow-and-lost-tasks` did not always provoke their events](bugs/faults-that-provoked-no-event-of-a-round.md)
 - [A file erased a driver's number as a rider, and left riders after exit code 0](bugs/file-checks-compare-with-one-form.md)
@@ -373,6 +381,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A gateway that had filled its disk discarded batches as it drained](bugs/gateway-fills-its-disk.md)
 - [The shipped gateway lost batches after its 200](bugs/gateway-loses-accepted-batches.md)
 - [A gateway never drained its backlog on a slow link](bugs/gateway-on-a-slow-link.md)
+- [The start script of a gateway refused a subdirectory of a dedicated volume](bugs/gateway-refuses-a-bind-mount.md)
 - [A gateway that restarts with a full disk loses acknowledged batches](bugs/gateway-restart-with-full-disk.md)
 - [The gateway's split lost and duplicated logs](bugs/gateway-splits-ordinary-requests.md)
 - [A handover refused batches while the disk of the leader made progress](bugs/handover-during-several-slow-fsyncs.md)
@@ -386,6 +395,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [IDs that the log bridges of Go send survived, and kept their traces](bugs/ids-of-go-log-bridges.md)
 - [Input that the interfaces ignored or misread](bugs/ignored-input.md)
 - [A recovered log skipped the only storage replica with its outcomes](bugs/import-beside-rebuilt-storage.md)
+- [The index for late links during the upgrade scan had no bound on its memory](bugs/index-of-moved-records-grows.md)
 - [Each row had a copy of the distinctive values of its resource](bugs/inherited-tokens-per-row.md)
 - [`inspect` called a superseded control log damaged](bugs/inspect-called-a-control-log-damaged.md)
 - [`inspect` exits with 0 for a damaged file that holds the subject](bugs/inspect-passes-damaged-files.md)
@@ -399,6 +409,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Jaeger displayed tags that a search did not find](bugs/jaeger-tags-of-every-source.md)
 - [A job stopped being shared when its riders became uncertain](bugs/job-of-probable-riders.md)
 - [An erasure removed the riders that a job names only by email](bugs/job-that-names-riders-by-email.md)
+- [The tombstone journal grew with expired link entries](bugs/journal-grows-with-expired-links.md)
 - [One invalid JSON request took 1 GiB](bugs/json-conversion-without-a-bound.md)
 - [A null bound shifted the buckets of a histogram](bugs/json-null-in-number-lists.md)
 - [One JSON value of the wrong type refused a whole batch](bugs/json-wrong-type-around-records.md)
@@ -418,9 +429,11 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A new cluster started at version 1 if a controller registered late](bugs/late-controller-lowers-the-first-version.md)
 - [A late link during the upgrade scan made an earlier link look redundant](bugs/late-link-covers-an-earlier-link.md)
 - [A late link during the upgrade scan erased another rider's trace](bugs/late-link-ignores-unscanned-values.md)
+- [A late link during the upgrade scan removed older rows of a shared trace from an export](bugs/late-link-omits-older-exported-rows.md)
 - [A late link succeeds with fewer than two witnesses](bugs/late-link-with-one-witness.md)
 - [Link tombstones used up the disk reserve of storage nodes](bugs/late-links-fill-the-disk-reserve.md)
 - [A discovery erased a shared trace through a late marker](bugs/late-marker-in-a-pass.md)
+- [A node that started after a recovery of the controllers shortened the retention](bugs/late-node-shortens-the-retention.md)
 - [Revoked tokens were accepted by starting and by cut-off nodes](bugs/late-revocations.md)
 - [A later rule brought back a record with an affixed ID](bugs/later-rule-keeps-affixed-record.md)
 - [A later rule kept an exported row from an earlier erasure](bugs/later-rule-keeps-exported-row.md)
@@ -433,10 +446,12 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A lifted service drop returned after a recovery](bugs/lifted-drop-returned.md)
 - [Without rounds, a linked record outlived its link](bugs/link-expires-before-linked-record.md)
 - [Exports lacked records that queries returned](bugs/link-rounds.md)
+- [A link row from before a jump of the uptime expired before its linked record](bugs/link-row-expires-with-the-extension.md)
 - [Link rows of an erased rider outlived the completion after damaged link pages](bugs/link-rows-beside-damaged-link-pages.md)
 - [The digests of erased riders stayed on a node that had stopped first for an upgrade](bugs/link-rows-of-a-lagging-upgrade.md)
 - [A salvage lost the links of intact records](bugs/link-rows-of-a-salvage.md)
 - [A link was searched before the identities that protect its trace had returned](bugs/link-searched-before-the-resend-of-its-veto.md)
+- [Outdated controllers made link tombstones expire at once](bugs/link-tombstones-expire-after-an-uptime-jump.md)
 - [Link tombstones did not expire while an erasure waited for their space](bugs/links-do-not-expire-behind-a-waiting-erasure.md)
 - [Links from before an alias were lost above a budget](bugs/links-expire-above-the-budget.md)
 - [Links from before an alias were lost when they expired in an outage](bugs/links-expire-in-an-outage.md)
@@ -449,15 +464,20 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [`recover` destroyed the log and spill of a quarantined node](bugs/log-of-a-quarantined-node.md)
 - [A log left other people's records out of a batch that it returned](bugs/log-omits-the-records-of-other-people.md)
 - [A paused node stored the retry of a log line twice](bugs/log-retry-after-a-pause.md)
+- [A mixed cluster missed a renamed `logfmt` field beside a no-break space](bugs/logfmt-probe-misses-unicode-space.md)
 - [LogQL differed from a run of Loki, and the probes missed three kinds of line](bugs/logql-differs-from-a-run-of-loki.md)
 - [`| json` missed an invalid value before a valid member](bugs/logql-json-error.md)
 - [LogQL missed a line by its own 19-digit number](bugs/logql-long-integers.md)
 - [LogQL patterns, malformed JSON and empty captures differed from Loki](bugs/logql-patterns-and-malformed-json.md)
 - [LogQL returned other lines, series and values than Loki](bugs/logql-silent-differences.md)
 - [`trace_id="ID"` missed lines with that label](bugs/logql-trace-id-misses-lines.md)
-- [After an outage of all nodes, the logs do not return every batch of lost storage](bugs/logs-miss-batches-after-an-outage-of-all-nodes.md)
+- [Four LogQL constructs differed from Loki where its documentation is silent](bugs/logql-undocumented-results.md)
+- [`recover` ignored the spills of running logs, and the tail of a seed](bugs/logs-miss-batches-after-an-outage-of-all-nodes.md)
+- [A LogQL filter on a label with `_extracted` differed from its display](bugs/loki-displaced-label-differs-from-its-display.md)
+- [A LogQL filter missed a label that its line displays](bugs/loki-filter-misses-a-displayed-label.md)
 - [Loki's `labels` omitted displayed metadata](bugs/loki-labels-of-fields.md)
 - [One line with a long key made `json` quadratic](bugs/long-json-key-stalls-logql.md)
+- [A placeholder of 22 characters in the trace ID field is one trace](bugs/long-placeholder-read-as-base64.md)
 - [A lookup trusted an erasure under a merged exempt key](bugs/lookup-after-exempt-merge.md)
 - [The trips under `tripsByUserId` counted as riders](bugs/lookup-results-name-riders.md)
 - [The reported period of a loss is late after an outage](bugs/loss-period-after-an-outage.md)
@@ -465,11 +485,12 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [Two losses that `recover` did not state](bugs/losses-that-recover-omitted.md)
 - [A replaced controller kept its vote](bugs/lost-controller-vote.md)
 - [A node dropped a lost provisional entry before it had its link tombstone](bugs/lost-entry-left-before-its-link.md)
+- [A lost identity vetoes no mention](bugs/lost-identity-vetoes-nothing.md)
 - [A lost link page let an erasure destroy a shared trace](bugs/lost-link-page.md)
 - [A recovery of the controllers loses a read barrier](bugs/lost-read-barrier.md)
 - [Receipts lost `links_lost_at` with the controllers](bugs/lost-recovery-reports.md)
-- [After the upgrade, the retry of a lost batch omits the record of another rider](bugs/lost-retry-after-a-released-mention.md)
-- [The retry of a lost batch omits the record of another rider](bugs/lost-retry-omits-another-rider.md)
+- [After the upgrade, the retry of a lost batch omitted the record of another rider](bugs/lost-retry-after-a-released-mention.md)
+- [The retry of a lost batch omitted the record of another rider](bugs/lost-retry-omits-another-rider.md)
 - [The retry of a lost batch brought back erased records](bugs/lost-retry-restores-erased-records.md)
 - [A lost `state` file made a missing segment look expired](bugs/lost-state-file.md)
 - [`recover` gave up lost storage although a collector had the batches](bugs/lost-storage-ignores-log-files.md)
@@ -492,6 +513,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A cluster accepted more partitions than its nodes carry](bugs/more-partitions-than-the-nodes-carry.md)
 - [A retry was stored twice if its slot moved during a recovery](bugs/moving-slot-loses-kept-tail.md)
 - [Columns, tags and logins counted as other riders, and a rider as a service](bugs/names-that-count-as-riders.md)
+- [A new node made the counts of all open erasures lower bounds](bugs/new-node-makes-a-count-a-lower-bound.md)
 - [A new storage replica waited for an unreachable peer before each segment](bugs/new-replica-behind-a-broken-link.md)
 - [NaN and infinite attributes matched no filter](bugs/non-finite-values-in-filters.md)
 - [The ID of a trip counted as a rider](bugs/object-after-the-word-user.md)
@@ -523,6 +545,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The test of a quarantined survivor depended on the placement](bugs/quarantine-test-depended-on-placement.md)
 - [After a raise of `link_horizon`, receipts claim too much](bugs/raised-horizon-is-not-recorded.md)
 - [A raised retention outlived the link evidence of the ledger](bugs/raised-retention-outlives-link-evidence.md)
+- [A raw deflate stream that ends with the checksum of zlib is refused](bugs/raw-deflate-with-a-checksum-is-refused.md)
 - [The replays of one erased phone stopped all reads](bugs/read-barrier-stops-all-reads.md)
 - [After a restart of the controllers, reads waited for every open erasure](bugs/read-barrier-waits-for-earlier-erasures.md)
 - [One failed read at the start reset an intact database](bugs/read-error-at-start-resets-databases.md)
@@ -558,14 +581,18 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A UUID without dashes and a number with separators were other riders](bugs/reformatted-ids-survive.md)
 - [A cluster on new machines accepts a recent offline token](bugs/reformed-cluster-offline-token.md)
 - [Refused batches kept a leader overloaded](bugs/refusals-keep-a-leader-overloaded.md)
+- [The resend of an overwritten attempt stored a batch that had got a 409](bugs/refused-attempt-stored-by-a-resend.md)
 - [A gateway discards every batch, and nothing alerts](bugs/refused-batches-without-a-metric.md)
 - [A gRPC call beyond the budget could fail permanently](bugs/refused-grpc-call-became-a-permanent-error.md)
 - [What was kept of a submission that CI refused](bugs/refused-submission.md)
 - [One regular expression blocked all reads](bugs/regex-query-blocks-all-reads.md)
+- [A recovery stored the last batch of its seed twice](bugs/regrouped-tail-is-stored-twice.md)
 - [Regular expressions took nodes of 1 GiB to 3 GiB](bugs/regular-expressions-outside-every-budget.md)
+- [Two forms of a rejected record linked nothing](bugs/rejected-forms-without-a-link.md)
 - [A rejected record left its trace unlinked](bugs/rejected-record-left-its-trace.md)
 - [Related identifiers were missing, or wrongly shared](bugs/related-identifiers-are-missed.md)
 - [Related identifiers erased other people](bugs/related-identifiers-erase-others.md)
+- [The identities in a released log protected no trace before their resend](bugs/released-log-vetoes-nothing.md)
 - [Leads that had never been tried](bugs/remaining-leads.md)
 - [A record that was removed before its alias leaves no link](bugs/removal-before-an-alias.md)
 - [Receipts gave wrong counts as exact](bugs/removed-count-is-wrong.md)
@@ -609,6 +636,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A retry after two losses brought back an erased record](bugs/retry-after-two-losses.md)
 - [A retry before the resend of its batch gets a new answer (open)](bugs/retry-before-a-resend.md)
 - [A retry did not restore a lost record of a trace that mentions an erased rider](bugs/retry-beside-a-vetoed-mention.md)
+- [An early retry kept a log from returning a partly lost batch](bugs/retry-ends-the-return-of-a-log.md)
 - [A retry erased a shared trace from before a rule change](bugs/retry-erases-old-shared-trace.md)
 - [A log line without a time was stored again after a 503](bugs/retry-of-a-log-line-without-a-time.md)
 - [The retry of a lost batch was confirmed and not stored](bugs/retry-of-a-lost-batch.md)
@@ -620,22 +648,28 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A rotation of the secret leaves files that do not work](bugs/rotation-files.md)
 - [A round took records past the upgrade scan](bugs/round-bypasses-the-upgrade-scan.md)
 - [A round fell inside a count of remote calls](bugs/round-inside-a-call-count.md)
+- [A round failed if it lost both replicas of a partition](bugs/round-lost-both-replicas.md)
 - [The minimum and maximum of large integers were rounded](bugs/rounded-bounds-of-large-integers.md)
 - [Rounds stalled on 500 machines](bugs/rounds-stall-under-load.md)
 - [A round took the rows of a lost history](bugs/rounds-take-a-lost-history.md)
 - [The 200 for a rule change preceded its effect](bugs/rule-change-answer.md)
 - [A rule under another spelling created a second key](bugs/rule-under-another-spelling.md)
 - [A search for links missed the veto of a new alias](bugs/rules-change-during-a-pass.md)
+- [The run of a failed round returns no record of lost storage replicas](bugs/run-of-lost-storage.md)
 - [`safe-to-stop` approved an outage](bugs/safe-to-stop-approves-an-outage.md)
 - [Linked records stayed after `recover` with later aliases](bugs/salvage-before-an-alias.md)
 - [Streaming reads missed salvaged records](bugs/scan-misses-salvaged-rows.md)
 - [The controller leader decoded every export that had ever existed](bugs/scans-of-ended-exports.md)
 - [Searches for late links waited for builds that they did not need](bugs/search-waited-for-builds-of-listed-batches.md)
 - [A second identifier erased the other riders of a trace](bugs/second-key-erases-other-riders.md)
+- [A second loss stored the restored records of a batch twice](bugs/second-loss-stores-restored-records-twice.md)
 - [Bringing matcher version 3 to existing clusters](bugs/second-matcher-upgrade.md)
 - [A second member of a oneof dropped the first without a word](bugs/second-member-of-a-oneof.md)
+- [The second raw deflate stream of a body is ignored](bugs/second-raw-deflate-stream-is-ignored.md)
+- [After a second recovery, a late node shortened the retention](bugs/second-recovery-forgets-the-ingest.md)
 - [After two skips, a sequence was used twice](bugs/second-skip-of-sequences.md)
 - [A second YAML document of the configuration was ignored](bugs/second-yaml-document.md)
+- [The selection of evidence took a node to its memory limit](bugs/selection-of-evidence-nears-the-memory-limit.md)
 - [The sender never left a connection that timed out](bugs/sender-keeps-dead-connection.md)
 - [One large batch on a slow link blocked a buffer](bugs/sender-timeout-on-slow-links.md)
 - [Separately merged copies needed `recover` although no row was lost](bugs/separately-merged-copies.md)
@@ -652,7 +686,9 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A shortened retention left a linked row in an export](bugs/shortened-retention-keeps-exported-link.md)
 - [A shutdown hid a decommission](bugs/shutdown-hides-decommission.md)
 - [A derived link had one copy](bugs/single-copy-of-a-derived-link.md)
+- [Slots that move on from a recovered log lose their idempotency records](bugs/slots-move-on-from-a-lost-log.md)
 - [PromQL failed while one replica had a slow disk](bugs/slow-disk-fails-promql.md)
+- [A slow disk of a partition leader shortened the retention](bugs/slow-disk-shortens-the-retention.md)
 - [A slow download ended at its first reset](bugs/slow-download-counts-as-an-outage.md)
 - [One slow reader made its node refuse other queries](bugs/slow-reader-holds-query-memory.md)
 - [Slow uploads of one token took the memory of all](bugs/slow-uploads-of-one-token.md)
@@ -686,6 +722,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A trace ID from text changed the labels of LogQL](bugs/text-trace-id-as-a-label.md)
 - [A token limit charged the estimate of a request](bugs/token-limit-charged-an-estimate.md)
 - [A trace ID in text gave no trace, or the wrong one](bugs/trace-id-in-text.md)
+- [A log whose trace ID lacks its leading zeros outlives the erasure](bugs/trace-id-without-leading-zeros.md)
 - [Trace IDs in other forms](bugs/trace-ids-in-other-forms.md)
 - [A small trace lookup was refused for memory](bugs/trace-lookup-refused-for-memory.md)
 - [Jaeger searches failed under a large resource](bugs/traces-count-a-resource-per-span.md)
@@ -708,6 +745,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A rider's own ID with a suffix kept their record](bugs/variants-of-an-erased-id.md)
 - [The verification could report a segment that the store had removed](bugs/verification-of-a-removed-segment.md)
 - [An erasure missed the veto in a partition that was added during its pass](bugs/veto-in-an-added-partition.md)
+- [A dropped mention expired before its veto was withdrawn](bugs/vetoed-mention-expires-before-its-veto.md)
 - [Three states that need an operator (open)](bugs/waits-after-several-faults.md)
 - [A search skips a window with records from before a rule change](bugs/window-arrival-is-no-lower-bound.md)
 - [A wipe left the records behind a symbolic link](bugs/wipe-of-a-linked-directory.md)
