@@ -28,8 +28,14 @@ type decodedEntry struct {
 type keptLinks struct {
 	mutex      sync.Mutex
 	isDecoded  map[decodedEntry]bool
-	rowsByHash map[uint64][]record.Row
+	rowsByHash map[uint64][]keptRow
 	expiresAt  time.Time
+}
+
+// keptRow is a link row that was derived under the rules with that version.
+type keptRow struct {
+	record.Row
+	rules logpos.Sequence
 }
 
 // addEntries adds the link rows of those of entries that k lacks, and postpones the expiry.
@@ -39,7 +45,7 @@ func (k *keptLinks) addEntries(view *tombstone.View, entries []entryCopy) {
 	if len(entries) == 0 {
 		return
 	} else if k.isDecoded == nil {
-		k.isDecoded, k.rowsByHash = map[decodedEntry]bool{}, map[uint64][]record.Row{}
+		k.isDecoded, k.rowsByHash = map[decodedEntry]bool{}, map[uint64][]keptRow{}
 	}
 	k.expiresAt = time.Now().Add(resentLinkRetention)
 	var added []entryCopy
@@ -50,7 +56,8 @@ func (k *keptLinks) addEntries(view *tombstone.View, entries []entryCopy) {
 	}
 	for trace, owners := range collectOwners(view, added) {
 		if len(owners) > 0 {
-			k.rowsByHash[trace.Hash()] = append(k.rowsByHash[trace.Hash()], record.Row{Signal: record.Links, TraceID: trace, Owners: owners})
+			row := record.Row{Signal: record.Links, TraceID: trace, Owners: owners}
+			k.rowsByHash[trace.Hash()] = append(k.rowsByHash[trace.Hash()], keptRow{row, view.Stamp().Rules})
 		}
 	}
 }
@@ -64,6 +71,7 @@ func (k *keptLinks) removeExpiredRows() {
 }
 
 // listRows returns the link rows with the hashes of traces, with their Shared markers and the subjects that view does not erase.
+// It omits the subjects of earlier rules, which a search would take for current ones and never withdraw.
 func (k *keptLinks) listRows(view *tombstone.View, traces []record.TraceDigest) (rows []record.Row, _ error) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -75,7 +83,7 @@ func (k *keptLinks) listRows(view *tombstone.View, traces []record.TraceDigest) 
 				if err != nil {
 					return nil, err
 				}
-				if kind := link.GetKind(owner); kind == link.Shared || kind == link.Subject && !isErased {
+				if kind := link.GetKind(owner); kind == link.Shared || kind == link.Subject && !isErased && cached.rules >= view.Stamp().Rules {
 					row.Owners = append(row.Owners, owner)
 				}
 			}
