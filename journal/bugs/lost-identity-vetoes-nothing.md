@@ -25,6 +25,6 @@ Both batches have the same size, time and position, and no copy of their records
 
 The proof covers only an identity of which nothing survives, in another batch than the mention. The checker expects no veto from such a batch, because its acknowledgement may be void, nor in a trace with a lost link row.
 
-The exemption of commit 9306ecd3 is wider, and stays. It excuses an identity in the *same* batch as the mention, for every batch of a slot that precedes a log recovery, lost or not, and for the batches that an unnoticed rollback hides. The proof does not cover that: since ce98953d a derived link [carries the veto](derived-link-outlives-its-veto.md) of its batch.
+The exemption of commit 9306ecd3 was wider, and is removed. It excused an identity in the *same* batch as the mention, for every batch of a slot that precedes a log recovery, lost or not, and for the batches that an unnoticed rollback hides. The proof does not cover that: since ce98953d a derived link [carries the veto](derived-link-outlives-its-veto.md) of its batch.
 
-So the exemption looked obsolete. Without it, 30 seeds each of `lost-log-quorum`, `lost-all-log-disks`, `lost-all-log-directories` and `lost-state-at-a-step` passed. But `rollback-of-a-compacted-election` then failed in 7 of 37 runs, against 0 of 38 with it: 5 with `missing_record`, and 2 with a record on one disk. The cause is not analysed. It may be an erasure of vetoed records after an unnoticed rollback, which is beyond the fault model.
+Without it, 30 seeds each of `lost-log-quorum`, `lost-all-log-disks`, `lost-all-log-directories` and `lost-state-at-a-step` passed. But `rollback-of-a-compacted-election` then failed in 7 of 37 runs, against 0 of 38 with it. The exemption had hidden [a bug of diverged storage replicas](diverged-storage-derives-a-link-without-its-veto.md).

@@ -24,4 +24,4 @@
 
 **Why no seed had shown it.** The histories had no mention. With mentions in a quarter of the traces, 0.4.0 still passed 200 seeds: the two batches must fall between the cuts of one round. With pairs of batches that follow each other at once, it failed 1 of 100 seeds, and `TestRegressions/mentions-beside-rounds` in 7 of 8.
 
-One run then showed a limit. Two logs were destroyed with a batch that had an identity and an erased mention. The derived link of that mention had reached the controllers, and erased later records of the trace. No copy of the identity was left, so the checker counts no veto from a batch that a log recovery may have lost.
+One run then showed a limit. Two logs were destroyed with a batch that had an identity and an erased mention. The derived link of that mention had reached the controllers, and erased later records of the trace. No copy of the identity was left, so the checker counted no veto from a batch that a log recovery may have lost. That exemption was [removed later](lost-identity-vetoes-nothing.md#the-checker).

@@ -147,10 +147,8 @@ func (c *checker) checkVeto(link naming, namings []naming) (isPossible, isCertai
 		}
 		identityBatch := &c.batches[identity.id.batchIndex()]
 		precedes := identityBatch.getAcknowledgedAt() < mentionBatch.sentAt && c.getLoggedBy(mentionBatch)-identityBatch.sentAt <= c.getLinkHorizon(identityBatch.sentAt)
-		// The controllers can have the link of an erased mention whose batch was lost with its log.
-		isTogether := identityBatch == mentionBatch && c.history.Batches[link.id.batchIndex()].DropsLostBefore <= mentionBatch.sentAt
 		isPossible = true
-		isCertain = isCertain || identity.isCertain && (isTogether || precedes) && !c.history.MayHaveLostLinks(link.id, identityBatch.sentAt)
+		isCertain = isCertain || identity.isCertain && (identityBatch == mentionBatch || precedes) && !c.history.MayHaveLostLinks(link.id, identityBatch.sentAt)
 	}
 	return isPossible, isCertain
 }

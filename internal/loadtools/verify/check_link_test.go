@@ -161,6 +161,11 @@ func TestMustAndMayRulesOfLinkedRecords(t *testing.T) {
 		{"keyless match", erasedRider, 200, sendPair(childRecord, testRecord{erasedRider, Context{Trace: 1, IsKeyless: true}}), mustStay},
 		{"mention", erasedRider, 200, sendPair(childRecord, mentionRecord), mustGo},
 		{"mention in the batch of an identity", erasedRider, 200, sendPair(childRecord, mentionRecord, otherRoot), mustStay},
+		{"mention in the batch of an identity, whose drops are lost", erasedRider, 200, combine(sendPair(childRecord, mentionRecord, otherRoot), func(h linkHistory) {
+			for index := range h.Batches {
+				h.Batches[index].DropsLostBefore = 50 * time.Second
+			}
+		}), mustStay},
 		{"mention after an identity", erasedRider, 200, combine(sendPair(childRecord, mentionRecord), sendOtherRoot(5)), mustStay},
 		{"mention before an identity", erasedRider, 200, combine(sendPair(childRecord, mentionRecord), sendOtherRoot(15)), mayGo},
 		{"mention of a second person", erasedRider, 200, sendPair(testRecord{otherRider, Context{Trace: 1, IsMention: true}}, rootRecord), mustGo},
