@@ -18,7 +18,7 @@
 
 **Cost.** The link rows of a trace with a vetoed mention take disk space for the retention instead of 13 hours. The erasure of a mentioned subject reads them and appends a link tombstone for each such trace, as it did within the horizon. Neither was measured. The format is unchanged.
 
-**Seeds.** 38 of 40 passed. 9106 (`expired_record` after a recovery of the controllers) fails without this change too. 9134 has [its own entry](run-of-lost-storage.md).
+**Seeds.** 38 of 40 passed. 9106 (`expired_record` after a recovery of the controllers) fails without this change too: [the check was wrong](retry-of-a-lost-batch-starts-a-new-retention.md). 9134 has [its own entry](run-of-lost-storage.md).
 
 ## The revert
 

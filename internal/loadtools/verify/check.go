@@ -110,6 +110,8 @@ type batchFacts struct {
 	isRefused bool
 	// Retention may remove it after mayExpireAt, and no query that starts after expiredAt returns it.
 	mayExpireAt, expiredAt Instant
+	// laterLifetimes has an element for each attempt with MayStoreAgain.
+	laterLifetimes []lifetime
 	// removals is indexed by the ordinal of a record.
 	removals []removalList
 }

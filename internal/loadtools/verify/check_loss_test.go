@@ -25,6 +25,31 @@ func expectOnlyRule(t *testing.T, report *Report, expected Rule) {
 	}
 }
 
+func TestBatchThatIsStoredAgainHasANewRetention(t *testing.T) {
+	for name, test := range map[string]struct {
+		readSecond    int
+		mayStoreAgain bool
+		expected      Rule
+	}{
+		"before the retry":           {140, true, RuleExpiredRecord},
+		"after the retry":            {269, true, ""},
+		"after the second retention": {273, true, RuleExpiredRecord},
+		"after an ordinary retry":    {160, false, RuleExpiredRecord},
+	} {
+		t.Run(name, func(t *testing.T) {
+			operations := map[int]Operation{0: {Kind: KindIngest, Status: 200, Position: "0:1"}}
+			for second := 1; second < 300; second++ {
+				operations[second] = Operation{Kind: KindPage, Status: 200, Selector: newLogSelector()}
+			}
+			operations[150] = Operation{Kind: KindIngest, MayStoreAgain: test.mayStoreAgain}
+			operations[test.readSecond] = Operation{Kind: KindQuery, Status: 200, Selector: newLogSelector(), Records: []RecordID{0}}
+			history := newTimedHistory([]Batch{{Signal: signalLogs, Subjects: []int{4}}}, operations)
+			history.Retention, history.ExpiryDelay = 100*time.Second, 20*time.Second
+			expectOnlyRule(t, Check(history), test.expected)
+		})
+	}
+}
+
 func TestRetentionIsCountedInUptime(t *testing.T) {
 	for name, test := range map[string]struct {
 		kind                      Kind

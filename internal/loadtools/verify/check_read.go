@@ -59,7 +59,7 @@ func (c *checker) findProhibition(read *Operation, id RecordID) Rule {
 	}
 	rule := c.getRemovals(id).findRule(read.Start, facts.sentAt, c.getLoggedBy(facts))
 	// An export keeps its records until it expires itself.
-	if rule == "" && facts.expiredAt < read.Start && read.Kind != KindDownload && read.Kind != KindRevision {
+	if rule == "" && facts.isExpiredFor(read) && read.Kind != KindDownload && read.Kind != KindRevision {
 		return RuleExpiredRecord
 	}
 	return rule

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 	"time"
 )
@@ -36,21 +37,37 @@ func (c *checker) measureUptime() []uptimeReading {
 	return readings
 }
 
-// collectExpiry fills batchFacts.mayExpireAt and expiredAt. Uptime is never faster than the
+// lifetime is the time in which a read can return the records of one attempt.
+type lifetime struct{ sentAt, expiredAt Instant }
+
+// isExpiredFor reports whether retention has removed the batch before read, and no later attempt can have stored it again.
+func (b *batchFacts) isExpiredFor(read *Operation) bool {
+	return b.expiredAt < read.Start &&
+		!slices.ContainsFunc(b.laterLifetimes, func(later lifetime) bool { return later.sentAt <= read.End && read.Start <= later.expiredAt })
+}
+
+// collectExpiry fills batchFacts.mayExpireAt, expiredAt and laterLifetimes. Uptime is never faster than the
 // clock of the recorder, so the first needs only that clock.
 func (c *checker) collectExpiry() {
 	retention, readings := c.history.Retention, c.measureUptime()
-	lifetime := retention + cmp.Or(c.history.ExpiryDelay, retention/10+expirySlack)
+	maxAge := retention + cmp.Or(c.history.ExpiryDelay, retention/10+expirySlack)
+	findExpiry := func(arrivedBy Instant) Instant {
+		later := readings[sort.Search(len(readings), func(index int) bool { return readings[index].instant >= arrivedBy }):]
+		if last := sort.Search(len(later), func(index int) bool { return later[index].uptime-later[0].uptime >= maxAge }); last < len(later) {
+			return later[last].instant
+		}
+		return never
+	}
 	for index := range c.batches {
 		batch := &c.batches[index]
 		if batch.mayExpireAt, batch.expiredAt = never, never; retention == 0 || batch.sentAt == never {
 			continue
 		}
-		batch.mayExpireAt = batch.sentAt + retention
-		first := sort.Search(len(readings), func(index int) bool { return readings[index].instant >= batch.getAcknowledgedAt() })
-		later := readings[first:]
-		if last := sort.Search(len(later), func(index int) bool { return later[index].uptime-later[0].uptime >= lifetime }); last < len(later) {
-			batch.expiredAt = later[last].instant
+		batch.mayExpireAt, batch.expiredAt = batch.sentAt+retention, findExpiry(batch.getAcknowledgedAt())
+		for _, attempt := range batch.attempts {
+			if attempt.MayStoreAgain {
+				batch.laterLifetimes = append(batch.laterLifetimes, lifetime{attempt.Start, findExpiry(attempt.End)})
+			}
 		}
 	}
 }

@@ -240,6 +240,8 @@ type Operation struct {
 	RejectedCount int    `json:"rejected_count,omitempty"`
 	// KeepsDrops exempts the attempt from Batch.DropsLostBefore. A Recorder leaves it false.
 	KeepsDrops bool `json:"keeps_drops,omitempty"`
+	// MayStoreAgain is set if a loss has freed the ID, so that the attempt can start a new retention. A Recorder leaves it false.
+	MayStoreAgain bool `json:"may_store_again,omitempty"`
 	// Digest identifies the body of an ingest answer, a receipt or a part.
 	Digest string `json:"digest,omitempty"`
 

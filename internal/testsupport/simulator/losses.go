@@ -303,6 +303,7 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			batch.LogRecoveryCount = duplicating.countLogRecoveriesOf(batch.IngestID, positions[id])
 		}
 	}
+	l.markLaterArrivals(history)
 	l.exemptAnswers(history, recoveredAt.Sub(history.Epoch), func(id string) bool { return isExempt[id] || mayRepeat[id] && hasUnknownOutcome[id] })
 	for index := range history.Operations {
 		operation := &history.Operations[index]
@@ -312,6 +313,23 @@ func (l lossList) exemptBatches(history *verify.History, recoveredAt time.Time) 
 			batchIndex := int(id) / recordIDsPerBatch
 			return seenCounts[id] > 1 && batchIndex < len(history.Batches) && seenCounts[id] <= 1+history.Batches[batchIndex].LogRecoveryCount
 		})
+	}
+}
+
+// markLaterArrivals sets MayStoreAgain for the attempts that end after a recovery can have freed the ID
+// of their answered batch, and have an unknown outcome or the first response with another position.
+func (l lossList) markLaterArrivals(history *verify.History) {
+	positions := map[int][]string{}
+	for index := range history.Operations {
+		attempt := &history.Operations[index]
+		known := positions[attempt.Batch]
+		if attempt.Kind != verify.KindIngest || attempt.Status == http.StatusConflict || slices.Contains(known, attempt.Position) {
+			continue
+		}
+		attempt.MayStoreAgain = history.Epoch.Add(attempt.End).After(l.firstCallAt) && slices.ContainsFunc(known, l.mayChangeAnswer)
+		if attempt.Position != "" {
+			positions[attempt.Batch] = append(known, attempt.Position)
+		}
 	}
 }
 

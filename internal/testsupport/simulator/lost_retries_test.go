@@ -118,3 +118,17 @@ func TestLogMayOmitRecordsWithATraceOnlyAfterAnErasure(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheRetryOfAFreedIDStartsANewRetention(t *testing.T) {
+	history := &verify.History{Epoch: time.Unix(0, 0), Operations: []verify.Operation{
+		newAttempt(0, time.Second, http.StatusOK, "0:9"), newAttempt(1, time.Second, http.StatusOK, "0:11"), newAttempt(0, 5*time.Second, 0, ""),
+		newAttempt(0, 40*time.Second, 0, ""), newAttempt(0, 42*time.Second, http.StatusOK, "0:12"), newAttempt(0, 44*time.Second, http.StatusOK, "0:12"),
+		newAttempt(0, 46*time.Second, http.StatusConflict, ""), newAttempt(1, 50*time.Second, http.StatusOK, "0:13"),
+	}}
+	newLostBatchList().markLaterArrivals(history)
+	for index, attempt := range history.Operations {
+		if expected := index == 3 || index == 4; attempt.MayStoreAgain != expected {
+			t.Errorf("attempt %d: MayStoreAgain = %t, expected %t", index, attempt.MayStoreAgain, expected)
+		}
+	}
+}
