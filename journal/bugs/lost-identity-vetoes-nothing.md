@@ -28,3 +28,5 @@ The proof covers only an identity of which nothing survives, in another batch th
 The exemption of commit 9306ecd3 was wider, and is removed. It excused an identity in the *same* batch as the mention, for every batch of a slot that precedes a log recovery, lost or not, and for the batches that an unnoticed rollback hides. The proof does not cover that: since ce98953d a derived link [carries the veto](derived-link-outlives-its-veto.md) of its batch.
 
 Without it, 30 seeds each of `lost-log-quorum`, `lost-all-log-disks`, `lost-all-log-directories` and `lost-state-at-a-step` passed. But `rollback-of-a-compacted-election` then failed in 7 of 37 runs, against 0 of 38 with it. The exemption had hidden [a bug of diverged storage replicas](diverged-storage-derives-a-link-without-its-veto.md).
+
+After that fix, 28 scenarios with a rollback or a log recovery passed 28 runs each without the exemption.
