@@ -170,6 +170,7 @@ Benchmarks, fault campaigns and reviews.
 - [Cost of the batches that logs keep during an outage of storage](measurements/cost-of-kept-batches.md)
 - [What the fixes after 0.4.0 cost the main job](measurements/cost-of-the-evidence-and-recovery-fixes.md)
 - [What the fixes since 7554404 cost together](measurements/cost-of-the-fixes.md)
+- [What the last fixes of recoveries, clocks and trace IDs cost the main job](measurements/cost-of-the-last-fixes.md)
 - [What the fixes of retries, vetoes and limits cost the main job](measurements/cost-of-the-retry-and-limit-fixes.md)
 - [The day-30 benchmark](measurements/day-30-benchmark.md)
 - [Figures before regrouping](measurements/earlier-figures.md)
@@ -413,6 +414,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [One invalid JSON request took 1 GiB](bugs/json-conversion-without-a-bound.md)
 - [A null bound shifted the buckets of a histogram](bugs/json-null-in-number-lists.md)
 - [One JSON value of the wrong type refused a whole batch](bugs/json-wrong-type-around-records.md)
+- [The kept links of a log vetoed under earlier rules](bugs/kept-links-veto-under-earlier-rules.md)
 - [A key merge lost links and shared markers](bugs/key-merge-loses-links.md)
 - [Nested `label_replace` calls killed a node](bugs/label-replace-exhausts-memory.md)
 - [A flood of dense batches took the lock for large batches from a light token](bugs/large-batch-lock-without-a-share.md)
@@ -639,6 +641,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [An early retry kept a log from returning a partly lost batch](bugs/retry-ends-the-return-of-a-log.md)
 - [A retry erased a shared trace from before a rule change](bugs/retry-erases-old-shared-trace.md)
 - [A log line without a time was stored again after a 503](bugs/retry-of-a-log-line-without-a-time.md)
+- [The checker took a batch that was stored again for expired](bugs/retry-of-a-lost-batch-starts-a-new-retention.md)
 - [The retry of a lost batch was confirmed and not stored](bugs/retry-of-a-lost-batch.md)
 - [The retry of a partly lost batch restored nothing](bugs/retry-of-a-partly-lost-batch.md)
 - [The retry of a mention erased the trace of another rider](bugs/retry-of-a-vetoed-mention.md)

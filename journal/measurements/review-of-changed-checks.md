@@ -116,3 +116,15 @@ Each is an expected failure that shows the mechanism of a known issue by counts 
 | A burst on hundreds of idle collectors | **No test.** Its [inferred causes](../decisions/connections-before-the-load.md) are the tunnels of those machines and the first use of their memory, neither of which is in the process. It did not show on 118 machines. | |
 
 Every test that the known issues name exists and is an expected failure, and every expected failure has a row.
+
+## The last changes
+
+A developer (a model) who wrote none of these read them. None was tried with a broken product.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| de711e2e | A node releases an attempt within 5 s of its own start, instead of 9 s after that of the step | It is the documented timeout. |
+| 0efbab7b, e8f60bed | The mark of the failed run accepts only one rule. The scenario of protected traces has more cases. | Stricter |
+| 508eb37c | `has_ingested` survives a second recovery | The earlier expectation was the bug. The new one only keeps records longer. |
+| 25ee4ce0 | A retry that a recovery allows to be stored again has its own retention | Looser for exactly those attempts, as the manual states. The records must still be absent before and after that period. |
+| 3183c26b | The test of a reverted fix is an expected failure | It has a row in the known issues. |
