@@ -187,6 +187,7 @@ Benchmarks, fault campaigns and reviews.
 - [Fuzzing](measurements/fuzzing.md)
 - [48 to 192 nodes with 720 windows](measurements/growth-with-720-windows.md)
 - [Queries for an incident](measurements/incident-queries.md)
+- [The independent check of cluster version 3](measurements/independent-check-of-cluster-version-3.md)
 - [What the independent checks covered](measurements/independent-checks.md)
 - [The last tuning of the write path](measurements/last-tuning.md)
 - [The leads of 0.4.0](measurements/leads-of-0.4.0.md)
@@ -203,6 +204,7 @@ Benchmarks, fault campaigns and reviews.
 - [Scaling](measurements/scaling.md)
 - [Random seeds after the fixes of evidence and recovery](measurements/seeds-after-the-evidence-fixes.md)
 - [Seeds and scripts after the fixes of retries and limits](measurements/seeds-and-scripts-after-the-retry-fixes.md)
+- [The seeds and scripts after the last fixes](measurements/seeds-and-scripts-of-cluster-version-3.md)
 - [A slow machine among hundreds: the output of the script](measurements/slow-machines-among-hundreds-in-full.md)
 - [A slow machine among hundreds](measurements/slow-machines-among-hundreds.md)
 - [Stages at part load](measurements/stages-at-part-load.md)
@@ -268,6 +270,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [The console showed wrong or stale answers](bugs/console-shows-stale-answers.md)
 - [A contradicting attestation was accepted and ignored](bugs/contradicting-attestation.md)
 - [A controller leader that was cut off from storage kept its role](bugs/controller-leader-cut-off.md)
+- [A controller leader that loses large packets can keep its leadership](bugs/controller-leader-without-large-packets.md)
 - [Controllers with conflicting histories have no quorum](bugs/controllers-with-conflicting-histories.md)
 - [After a zone outage, both copies stayed in one zone](bugs/copies-in-one-zone.md)
 - [No budget counted the copies of a metric scope](bugs/copies-of-metric-scopes.md)
@@ -341,6 +344,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A recovery of the controllers suspended an exemption](bugs/exemption-lost-in-a-recovery.md)
 - [A node that died during a response gave exit code 1 instead of 3](bugs/exit-code-of-an-interrupted-response.md)
 - [A full disk kept expired records](bugs/expiry-on-a-full-disk.md)
+- [An export kept rows whose links the recovery of a log had lost](bugs/export-across-a-log-recovery.md)
 - [Damaged export files](bugs/export-damage.md)
 - [A running export failed when its holder restarted](bugs/export-fails-with-its-holder.md)
 - [Erasures of other riders kept an export from being ready](bugs/export-filter-saturates.md)
@@ -494,6 +498,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [After the upgrade, the retry of a lost batch omitted the record of another rider](bugs/lost-retry-after-a-released-mention.md)
 - [The retry of a lost batch omitted the record of another rider](bugs/lost-retry-omits-another-rider.md)
 - [The retry of a lost batch brought back erased records](bugs/lost-retry-restores-erased-records.md)
+- [The batches of a lost segment did not return from a log](bugs/lost-segment-beside-a-log-copy.md)
 - [A lost `state` file made a missing segment look expired](bugs/lost-state-file.md)
 - [`recover` gave up lost storage although a collector had the batches](bugs/lost-storage-ignores-log-files.md)
 - [Each machine check that timed out left the child of its script running](bugs/machine-check-leaks-children.md)
@@ -583,6 +588,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A UUID without dashes and a number with separators were other riders](bugs/reformatted-ids-survive.md)
 - [A cluster on new machines accepts a recent offline token](bugs/reformed-cluster-offline-token.md)
 - [Refused batches kept a leader overloaded](bugs/refusals-keep-a-leader-overloaded.md)
+- [An attempt that had got a 409 linked its traces](bugs/refused-attempt-links-its-traces.md)
 - [The resend of an overwritten attempt stored a batch that had got a 409](bugs/refused-attempt-stored-by-a-resend.md)
 - [A gateway discards every batch, and nothing alerts](bugs/refused-batches-without-a-metric.md)
 - [A gRPC call beyond the budget could fail permanently](bugs/refused-grpc-call-became-a-permanent-error.md)
@@ -712,6 +718,7 @@ A symptom, its cause and its fix. [Known issues](../docs/known-issues.md) lists 
 - [A status or a flag counted as another rider](bugs/status-or-flag-names-a-rider.md)
 - [Leaders step down while every uplink is overloaded](bugs/step-downs-on-a-congested-network.md)
 - [A node with a full disk ignored SIGTERM](bugs/stop-on-a-full-disk.md)
+- [Without rounds, a stopped collector held a read barrier](bugs/stopped-collector-holds-a-read-barrier.md)
 - [A node that had stopped in its drain wiped the last copy](bugs/stopped-drain-wipes-the-last-copy.md)
 - [A survivor that was stopped during a recovery deleted the only copy of a request](bugs/stopped-survivor-deleted-its-log.md)
 - [Recovered controllers served a subject that only a stopped survivor had erased](bugs/stopped-survivor-with-a-lost-witness.md)

@@ -45,14 +45,13 @@ func exportAcrossLogRecovery(i simulator.Injector) {
 			return fmt.Errorf("the export is %+v: %w", found, err)
 		}
 		if found.State == client.ExportReady && found.RowCount > 0 {
-			reportViolation(i, "the export is ready with %d linked rows, expected none or its failure", found.RowCount)
+			i.Failf("the export is ready with %d linked rows, expected none or its failure", found.RowCount)
 		}
 		return nil
 	})
 }
 
 func init() {
-	knownIssues["export-across-a-log-recovery"] = "an export does not fail if the recovery of a log loses the links of its scanned rows"
 	scenarios["export-across-a-log-recovery"] = simulator.Scenario{
 		Configure: configureOnePartition, HasDedicatedControllers: true, HasDedicatedCollectors: true, HasFixedRules: true, ClientDuration: time.Second,
 		Run: exportAcrossLogRecovery,

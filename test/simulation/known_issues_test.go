@@ -23,6 +23,9 @@ var intermittentIssues = []struct {
 }, {
 	name: "the run of a failed round returns no record of lost storage replicas", scenarioNames: []string{"run-of-lost-storage"},
 	failurePattern: regexp.MustCompile(`FAILURE: (the count of the large batch is 0,|recovery in the history, .* which a surviving disk has held)`),
+}, {
+	name: "a controller leader that loses large packets can keep its leadership", scenarioNames: []string{"partial-lost-large-packets-of-each-node"},
+	failurePattern: regexp.MustCompile(`FAILURE: all links of the controller leader \w+: a count through \w+ fails for 1m0s: cannot read the erasure ledger`),
 }}
 
 // violationPattern matches the start of a verify.Violation, and captures its rule.

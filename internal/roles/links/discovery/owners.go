@@ -148,7 +148,8 @@ func (f *Finder) hasLostLinksSince(initial *layout.Layout, initialMap *cluster.M
 	}
 	return slices.ContainsFunc(f.View.Map().Partitions, func(placement cluster.Partition) bool {
 		earlier := initialMap.FindPartition(placement.ID)
-		return earlier != nil && (placement.LostThrough > earlier.LostThrough || placement.GapAfter != earlier.GapAfter || placement.GapThrough != earlier.GapThrough)
+		return earlier != nil && (placement.LogRecoveryCount > earlier.LogRecoveryCount ||
+			placement.LostThrough > earlier.LostThrough || placement.GapAfter != earlier.GapAfter || placement.GapThrough != earlier.GapThrough)
 	})
 }
 
